@@ -27,30 +27,28 @@ linters:
           allow: [github.com/pinchain/pinchain/internal/platform]
           deny:
             - { pkg: github.com/pinchain/pinchain, desc: internal/platform is the lowest layer }
+        bitcoin:
+          files: ["**/internal/bitcoin/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/pinchain/pinchain/internal/bitcoin
+            - github.com/pinchain/pinchain/internal/platform
+          deny:
+            - { pkg: github.com/pinchain/pinchain, desc: internal/bitcoin is below the protocol }
         protocol:
           files: ["**/internal/protocol/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/pinchain/pinchain/internal/node/external$
+            - github.com/pinchain/pinchain/internal/bitcoin
             - github.com/pinchain/pinchain/internal/platform
             - github.com/pinchain/pinchain/internal/protocol
           deny:
             - { pkg: github.com/pinchain/pinchain, desc: internal/protocol is below the client and the node }
-        external-format:
-          files: ["**/internal/node/external/*.go", "**/internal/node/external/{headertree,merkle}/*.go", "!$test"]
-          list-mode: lax
-          allow:
-            - github.com/pinchain/pinchain/internal/node/external$
-            - github.com/pinchain/pinchain/internal/platform
-          deny:
-            - { pkg: github.com/pinchain/pinchain, desc: the protocol and the client import the external chain's data format }
         public:
           files: ["${config-path}/client/**", "${config-path}/contracts/**", "!$test"]
           list-mode: lax
           allow:
-            - github.com/pinchain/pinchain/internal/node/external$
-            - github.com/pinchain/pinchain/internal/node/external/headertree
-            - github.com/pinchain/pinchain/internal/node/external/merkle
+            - github.com/pinchain/pinchain/internal/bitcoin
             - github.com/pinchain/pinchain/internal/platform
             - github.com/pinchain/pinchain/internal/protocol
           deny:
@@ -66,6 +64,13 @@ linters:
         product:
           files: ["**/internal/{node,lend,audit}/**", "!**/*test/*.go", "!$test"]
           deny:
+            - { pkg: github.com/pinchain/pinchain/internal/operator, desc: the operator's tools import the node and not the reverse }
+            - { pkg: github.com/pinchain/pinchain/internal/devnet, desc: the devnet imports the node and not the reverse }
+            - { pkg: github.com/pinchain/pinchain/internal/powsim, desc: the node must not depend on the simulated external chain }
+        shipped:
+          files: ["**/cmd/pinchain/**", "**/internal/{node,lend,audit,operator,devnet,powsim}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/pinchain/pinchain/internal/simulation, desc: test tools import the product and not the reverse }
             - { pkg: github.com/pinchain/pinchain/internal/testtools, desc: test tools import the product and not the reverse }
     gocognit:
       min-complexity: 30

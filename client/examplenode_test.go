@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -43,7 +43,7 @@ func (n exampleNode) SendRawTransactionWithProof(raw hexutil.Bytes) []byte {
 
 func startExampleNode() (url, genesisPath string, accountKey *ecdsa.PrivateKey, stopNode func()) {
 	keys := protocol.DeriveValidatorKeys([32]byte{})
-	genesis := protocol.NewGenesis(1337, 1, external.Regtest, external.BlockRef{Hash: [32]byte{1}, Work: common.Big1}, []protocol.Validator{keys.Validator()})
+	genesis := protocol.NewGenesis(1337, 1, bitcoin.Regtest, bitcoin.BlockRef{Hash: [32]byte{1}, Work: common.Big1}, []protocol.Validator{keys.Validator()})
 	network, err := protocol.NewNetwork(genesis)
 	panicOnError(err)
 	signer, err := network.ValidatorSet.NewSigner(keys.BLS)

@@ -19,7 +19,7 @@ const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 3 * time.Second
 	// senderShardCount keeps the waiters of each mutex few. The garbage collector's work for a mutex is
-	// quadratic in their number; see journal/client-routing.md.
+	// quadratic in their number; see journal/decisions/client-routing.md.
 	senderShardCount = 256
 )
 

@@ -15,9 +15,9 @@ import (
 
 	"github.com/pinchain/pinchain/contracts/internal/testcontracts"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 var library = testcontracts.NewLibraryHarness()
@@ -56,19 +56,19 @@ func (f *fixture) requireRevert(t *testing.T, name string, input []byte) {
 
 // mineOutputs returns outpoints that are unspent, spent, unspendable, absent and an immature coinbase.
 func (f *fixture) mineOutputs() (outpoints []wire.OutPoint) {
-	payment := f.External.NewPayment(f.Pin, externaltest.NewOutput(11), externaltest.NewOutput(22), wire.NewTxOut(33, []byte{txscript.OP_RETURN}))
+	payment := f.External.NewPayment(f.Pin, bitcointest.NewOutput(11), bitcointest.NewOutput(22), wire.NewTxOut(33, []byte{txscript.OP_RETURN}))
 	for vout := range 4 {
 		outpoints = append(outpoints, wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)})
 	}
 	f.MineBlocks(2, payment)
-	f.MineBlocks(1, externaltest.NewTransaction(outpoints[1:2], externaltest.NewOutput(1)))
-	return append(outpoints, externaltest.GetOutpoint(f.Pin.Transactions[0], 0))
+	f.MineBlocks(1, bitcointest.NewTransaction(outpoints[1:2], bitcointest.NewOutput(1)))
+	return append(outpoints, bitcointest.GetOutpoint(f.Pin.Transactions[0], 0))
 }
 
 // answers holds the keys and the naive view's answers for a list of outpoints.
 type answers struct {
 	ids, txids    [][32]byte
-	outputs       []external.Output
+	outputs       []bitcoin.Output
 	confirmations []uint32
 }
 
@@ -79,8 +79,8 @@ func (f *fixture) computeAnswers(t *testing.T, outpoints []wire.OutPoint) (resul
 		require.NoError(t, err)
 		confirmations, err := view.GetConfirmations(outpoint.Hash)
 		require.NoError(t, err)
-		result.ids = append(result.ids, external.NewOutputID(outpoint))
-		result.txids = append(result.txids, external.ToDisplayOrder(outpoint.Hash))
+		result.ids = append(result.ids, bitcoin.NewOutputID(outpoint))
+		result.txids = append(result.txids, bitcoin.ToDisplayOrder(outpoint.Hash))
 		result.outputs, result.confirmations = append(result.outputs, output), append(result.confirmations, confirmations)
 	}
 	return result
@@ -95,7 +95,7 @@ func TestBatchesMatchTheView(t *testing.T) {
 		for index := range count {
 			outpoint := candidates[index%len(candidates)]
 			outpoints = append(outpoints, outpoint)
-			keys = append(keys, testcontracts.ExternalChainOutpoint{Txid: external.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index})
+			keys = append(keys, testcontracts.ExternalChainOutpoint{Txid: bitcoin.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index})
 		}
 		expected := f.computeAnswers(t, outpoints)
 		outputs := readLibrary(t, f, library.PackGetOutputs(keys), library.UnpackGetOutputs)
@@ -108,7 +108,7 @@ func TestBatchesMatchTheView(t *testing.T) {
 				Status: uint8(output.Status), Value: output.Value, ScriptHash: output.ScriptHash, Height: uint32(output.Height),
 				Confirmations: output.Confirmations, Coinbase: output.Coinbase, SpentHeight: uint32(output.SpentHeight),
 			}, outputs[index])
-			require.Equal(t, output.Status == external.StatusUnspent, isUnspent[index])
+			require.Equal(t, output.Status == bitcoin.StatusUnspent, isUnspent[index])
 			require.EqualValues(t, expected.confirmations[index], confirmations[index].Uint64())
 		}
 		f.requireRevert(t, "BatchIndexOutOfRange", library.PackCheckUnspent(expected.ids, uint32(count+1)))
@@ -147,7 +147,7 @@ func TestSumStoredSpendableClassifiesEverySubset(t *testing.T) {
 				if subset>>index&1 == 0 {
 					continue
 				}
-				if output.Status == external.StatusUnspent && !output.Coinbase && minConfirmations.Cmp(big.NewInt(int64(output.Confirmations))) <= 0 {
+				if output.Status == bitcoin.StatusUnspent && !output.Coinbase && minConfirmations.Cmp(big.NewInt(int64(output.Confirmations))) <= 0 {
 					expectedValue += output.Value
 				} else {
 					expectedMask |= 1 << len(ids)
@@ -165,13 +165,13 @@ func TestSumStoredSpendableReadsEveryPosition(t *testing.T) {
 	f := newFixture(t)
 	var outputs []*wire.TxOut
 	for index := range maxCount {
-		outputs = append(outputs, externaltest.NewOutput(1<<index))
+		outputs = append(outputs, bitcointest.NewOutput(1<<index))
 	}
 	payment := f.External.NewPayment(f.Pin, outputs...)
 	f.MineBlocks(1, payment)
 	var unspentIDs [][32]byte
 	for count := 1; count <= maxCount; count++ {
-		unspentIDs = append(unspentIDs, external.NewOutputID(externaltest.GetOutpoint(payment, count-1)))
+		unspentIDs = append(unspentIDs, bitcoin.NewOutputID(bitcointest.GetOutpoint(payment, count-1)))
 		for absentIndex := range count + 1 {
 			ids, expectedMask := slices.Clone(unspentIDs), uint64(0)
 			if absentIndex < count {
@@ -187,7 +187,7 @@ func TestSpendStateOutlastsTheSpentWindow(t *testing.T) {
 	const unspent, spent, orphaned = 0, 1, 2
 	f := newFixture(t)
 	fork := f.Pin
-	txid := external.ToDisplayOrder(f.mineOutputs()[0].Hash)
+	txid := bitcoin.ToDisplayOrder(f.mineOutputs()[0].Hash)
 	f.requireRevert(t, "OutputNotObservable", library.PackObserveOutput(txid, 2))
 	f.requireRevert(t, "OutputNotObservable", library.PackObserveOutput(txid, 3))
 	observations := []testcontracts.ExternalChainObservation{

@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts/internal/testcontracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 var mock = testcontracts.NewMockExternalChain()
@@ -28,7 +28,7 @@ func listQueries(outpoints []wire.OutPoint) (queries [][]byte) {
 		packed     []byte
 	)
 	for _, outpoint := range outpoints {
-		id, txid := external.NewOutputID(outpoint), external.ToDisplayOrder(outpoint.Hash)
+		id, txid := bitcoin.NewOutputID(outpoint), bitcoin.ToDisplayOrder(outpoint.Hash)
 		ids, txids = append(ids, id), append(txids, txid)
 		packed = binary.BigEndian.AppendUint32(append(packed, txid[:]...), outpoint.Index)
 		queries = append(queries, mock.PackGetOutput(txid, outpoint.Index), mock.PackGetOutputById(id), mock.PackIsUnspent(id), mock.PackGetConfirmations(txid))
@@ -59,11 +59,11 @@ func TestMockAnswersAsThePrecompileDoes(t *testing.T) {
 			require.Equal(t, expected, actual, "query %x", query)
 		}
 	}
-	packMine := func(blockCount external.Height) []byte { return mock.PackMineBlocks(big.NewInt(int64(blockCount))) }
+	packMine := func(blockCount bitcoin.Height) []byte { return mock.PackMineBlocks(big.NewInt(int64(blockCount))) }
 	packAdd := func(vout uint32) []byte {
-		return mock.PackAddOutput(external.ToDisplayOrder(payment.TxHash()), vout, uint64(payment.TxOut[vout].Value), payment.TxOut[vout].PkScript)
+		return mock.PackAddOutput(bitcoin.ToDisplayOrder(payment.TxHash()), vout, uint64(payment.TxOut[vout].Value), payment.TxOut[vout].PkScript)
 	}
-	compareAfterReorg := func(forkPoint *externaltest.Block) {
+	compareAfterReorg := func(forkPoint *bitcointest.Block) {
 		t.Helper()
 		depth := f.Pin.Ref.Height - forkPoint.Ref.Height
 		f.MineBranch(forkPoint, int(depth)+1)
@@ -72,8 +72,8 @@ func TestMockAnswersAsThePrecompileDoes(t *testing.T) {
 
 	f.ExecuteCalls(0, &address, slices.Repeat([][]byte{packMine(1)}, int(base.Ref.Height)+1)...)
 	compareAfterCalls(mock.PackSetSpentWindow(lendtest.SpentWindow), packMine(1), packAdd(0), packAdd(1), packAdd(2),
-		packMine(2), mock.PackSpendOutput(external.NewOutputID(outpoints[1])),
-		mock.PackAddCoinbaseOutput(external.ToDisplayOrder(coinbase.TxHash()), 0, uint64(coinbase.TxOut[0].Value), coinbase.TxOut[0].PkScript))
+		packMine(2), mock.PackSpendOutput(bitcoin.NewOutputID(outpoints[1])),
+		mock.PackAddCoinbaseOutput(bitcoin.ToDisplayOrder(coinbase.TxHash()), 0, uint64(coinbase.TxOut[0].Value), coinbase.TxOut[0].PkScript))
 	for range lendtest.SpentWindow {
 		f.MineBlocks(1)
 		compareAfterCalls(packMine(1))

@@ -10,14 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // computeDigest returns the digest in the QueriesAnswered event of a runQueries call whose outpoints
 // and txids have these answers. It ignores Output.ID, which the contract checks itself. It shares no
 // code with the precompile, whose encoding it checks.
-func computeDigest(outputs []external.Output, confirmations []uint32) common.Hash {
+func computeDigest(outputs []bitcoin.Output, confirmations []uint32) common.Hash {
 	var words [][]byte
 	for _, output := range outputs {
 		summary := make([]byte, common.HashLength)

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts/internal/testcontracts"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 type transactionProof = testcontracts.ExternalChainTransactionProof
@@ -28,7 +28,7 @@ func serializeTransaction(t testing.TB, transaction *wire.MsgTx) []byte {
 func buildBranch(level []chainhash.Hash, index int) (branch [][32]byte) {
 	for ; len(level) > 1; index /= 2 {
 		lastIndex := len(level) - 1
-		branch = append(branch, external.ToDisplayOrder(level[min(index^1, lastIndex)]))
+		branch = append(branch, bitcoin.ToDisplayOrder(level[min(index^1, lastIndex)]))
 		var parents []chainhash.Hash
 		for left := 0; left <= lastIndex; left += 2 {
 			parents = append(parents, blockchain.HashMerkleBranches(&level[left], &level[min(left+1, lastIndex)]))
@@ -38,7 +38,7 @@ func buildBranch(level []chainhash.Hash, index int) (branch [][32]byte) {
 	return branch
 }
 
-func buildProof(t *testing.T, block *externaltest.Block, index int) transactionProof {
+func buildProof(t *testing.T, block *bitcointest.Block, index int) transactionProof {
 	txids, err := block.TxHashes()
 	require.NoError(t, err)
 	return transactionProof{
@@ -48,12 +48,12 @@ func buildProof(t *testing.T, block *externaltest.Block, index int) transactionP
 }
 
 // mineTransactions returns a block of transactionCount transactions that has 3 confirmations.
-func (f *fixture) mineTransactions(transactionCount int) *externaltest.Block {
+func (f *fixture) mineTransactions(transactionCount int) *bitcointest.Block {
 	var transactions []*wire.MsgTx
-	next := f.External.NewPayment(f.Pin, externaltest.NewOutput(1))
+	next := f.External.NewPayment(f.Pin, bitcointest.NewOutput(1))
 	for range transactionCount - 1 {
 		transactions = append(transactions, next)
-		next = externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(next, 0)}, externaltest.NewOutput(1))
+		next = bitcointest.NewTransaction([]wire.OutPoint{bitcointest.GetOutpoint(next, 0)}, bitcointest.NewOutput(1))
 	}
 	f.MineBlocks(3, transactions...)
 	return f.Pin.Parent.Parent
@@ -65,7 +65,7 @@ func TestMerkleProofVerifiesEveryTransaction(t *testing.T) {
 		block := f.mineTransactions(transactionCount)
 		for index, transaction := range block.Transactions {
 			input := library.PackVerifyTransaction(serializeTransaction(t, transaction), buildProof(t, block, index))
-			expected := testcontracts.VerifyTransactionOutput{Txid: external.ToDisplayOrder(transaction.TxHash()), Confirmations: 3}
+			expected := testcontracts.VerifyTransactionOutput{Txid: bitcoin.ToDisplayOrder(transaction.TxHash()), Confirmations: 3}
 			require.Equal(t, expected, readLibrary(t, f, input, library.UnpackVerifyTransaction))
 		}
 	}
@@ -96,7 +96,7 @@ func TestAlteredMerkleProofIsRefused(t *testing.T) {
 }
 
 // buildFirstInnerNode returns the preimage of the Merkle node above the first two transactions.
-func buildFirstInnerNode(block *externaltest.Block) []byte {
+func buildFirstInnerNode(block *bitcointest.Block) []byte {
 	left, right := block.Transactions[0].TxHash(), block.Transactions[1].TxHash()
 	return slices.Concat(left[:], right[:])
 }
@@ -111,8 +111,8 @@ func TestInnerMerkleNodeIsNotATransaction(t *testing.T) {
 
 // FuzzDecodeTransaction compares the Solidity decoder with btcd's.
 func FuzzDecodeTransaction(f *testing.F) {
-	transaction := externaltest.NewTransaction(
-		[]wire.OutPoint{{Hash: chainhash.Hash{1, 2}, Index: 3}, {Index: 1 << 31}}, wire.NewTxOut(1<<40, make([]byte, 300)), externaltest.NewOutput(5),
+	transaction := bitcointest.NewTransaction(
+		[]wire.OutPoint{{Hash: chainhash.Hash{1, 2}, Index: 3}, {Index: 1 << 31}}, wire.NewTxOut(1<<40, make([]byte, 300)), bitcointest.NewOutput(5),
 	)
 	transaction.LockTime, transaction.TxIn[0].SignatureScript = 7, []byte{8, 9}
 	valid := serializeTransaction(f, transaction)
@@ -139,7 +139,7 @@ func FuzzDecodeTransaction(f *testing.F) {
 		require.NoError(t, err)
 		actual := &wire.MsgTx{Version: int32(decoded.Version), LockTime: decoded.LockTime}
 		for _, input := range decoded.Inputs {
-			outpoint := wire.OutPoint{Hash: external.FromDisplayOrder(input.Txid), Index: input.Vout}
+			outpoint := wire.OutPoint{Hash: bitcoin.FromDisplayOrder(input.Txid), Index: input.Vout}
 			actual.AddTxIn(&wire.TxIn{PreviousOutPoint: outpoint, SignatureScript: input.Script, Sequence: input.Sequence})
 		}
 		for _, output := range decoded.Outputs {

@@ -19,9 +19,9 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
@@ -127,13 +127,13 @@ func (v *Verifier) verifyEncoding(encoding []byte) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	block := tip.Ancestor(external.Height(proof.AnchorHeight))
+	block := tip.Ancestor(bitcoin.Height(proof.AnchorHeight))
 	if !merkle.VerifyBranch(block.Header().MerkleRoot, txid, proof.AnchorIndex, proof.AnchorBranch) {
 		return nil, fmt.Errorf("anchor transaction %s is not in external block %s", txid, block.Ref())
 	}
 	return &Result{
 		Receipt: receipt, AnchoredHeight: uint64(anchored.Height),
-		Anchor:      pinapi.Outpoint{Txid: external.ToDisplayOrder(txid), Vout: proof.AnchorVout},
+		Anchor:      pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(txid), Vout: proof.AnchorVout},
 		AnchorBlock: convertBlock(block), ExternalTip: convertBlock(tip),
 	}, nil
 }
@@ -177,5 +177,5 @@ func (v *Verifier) verifyExternalHeaders(proof *Proof) (*headertree.Node, error)
 }
 
 func convertBlock(node *headertree.Node) pinapi.ExternalBlock {
-	return pinapi.ExternalBlock{Height: uint32(node.Height()), Hash: external.ToDisplayOrder(node.Hash())}
+	return pinapi.ExternalBlock{Height: uint32(node.Height()), Hash: bitcoin.ToDisplayOrder(node.Hash())}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/powsim/relay"
 	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/relay"
 )
 
 func init() { subcommands = append(subcommands, newRelayCommand()) }

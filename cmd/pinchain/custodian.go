@@ -44,7 +44,7 @@ func newCustodianCommand() *cobra.Command {
 				return err
 			}
 			defer nodes.Close()
-			if f.config.Chain, err = f.startFollower(f.config.Network, "custodian", f.config.Logger); err != nil {
+			if f.config.Chain, err = f.startChainReader(f.config.Network, "custodian", f.config.Logger); err != nil {
 				return err
 			}
 			defer f.config.Chain.Stop()

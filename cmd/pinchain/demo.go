@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/internal/testtools/demo"
+	"github.com/pinchain/pinchain/internal/devnet/demo"
 )
 
 func init() { subcommands = append(subcommands, newDemoCommand()) }

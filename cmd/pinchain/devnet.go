@@ -10,11 +10,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 func init() { subcommands = append(subcommands, newDevnetCommand()) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // endpointFlags locates a network. A devnet directory supplies the value of each flag that is not given.
@@ -55,8 +55,8 @@ func (e *endpointFlags) resolveRPCURLs(urls ...string) ([]string, error) {
 	return urls, nil
 }
 
-// startFollower connects to the external peers in the background.
-func (e *endpointFlags) startFollower(network *protocol.Network, name string, logger *slog.Logger) (*follower.Follower, error) {
+// startChainReader connects to the external peers in the background.
+func (e *endpointFlags) startChainReader(network *protocol.Network, name string, logger *slog.Logger) (*chainreader.Reader, error) {
 	if len(e.externalPeers) == 0 {
 		endpoints, err := e.directory.ReadEndpoints()
 		if err != nil {
@@ -64,16 +64,16 @@ func (e *endpointFlags) startFollower(network *protocol.Network, name string, lo
 		}
 		e.externalPeers = endpoints.ExternalPeers
 	}
-	return follower.Start(follower.Config{Params: network.ExternalParams, Peers: e.externalPeers, Name: name, Logger: logger})
+	return chainreader.Start(chainreader.Config{Params: network.ExternalParams, Peers: e.externalPeers, Name: name, Logger: logger})
 }
 
-// syncFollower returns the network, and a running follower that has all headers of its peers.
-func (e *endpointFlags) syncFollower(ctx context.Context, name string) (*protocol.Network, *follower.Follower, error) {
+// syncChainReader returns the network, and a running follower that has all headers of its peers.
+func (e *endpointFlags) syncChainReader(ctx context.Context, name string) (*protocol.Network, *chainreader.Reader, error) {
 	network, err := protocol.LoadNetwork(e.getGenesisPath())
 	if err != nil {
 		return nil, nil, err
 	}
-	chain, err := e.startFollower(network, name, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})))
+	chain, err := e.startChainReader(network, name, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/setup"
+	"github.com/pinchain/pinchain/internal/operator/setup"
 )
 
 func init() { subcommands = append(subcommands, newGenesisCommand()) }
@@ -22,7 +22,7 @@ func newGenesisCommand() *cobra.Command {
 		Example: "  pinchain genesis validators/*.json --chain-id 4711 --fund ADDRESS=1000000 --external-peer 127.0.0.1:18444",
 		RunE: func(command *cobra.Command, paths []string) error {
 			if command.Flags().Changed("pin-height") {
-				options.Pin.Height = new(external.Height(pinHeight))
+				options.Pin.Height = new(bitcoin.Height(pinHeight))
 			}
 			options.ValidatorPaths = paths
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))

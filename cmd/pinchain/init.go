@@ -8,7 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/rpc"
-	"github.com/pinchain/pinchain/internal/node/setup"
+	"github.com/pinchain/pinchain/internal/operator/setup"
 )
 
 func init() { subcommands = append(subcommands, newInitCommand()) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }

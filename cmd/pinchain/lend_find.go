@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/locate"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func (s *lendSession) newFindVerb() *cobra.Command {
@@ -40,7 +40,7 @@ func (s *lendSession) findOutputs(ctx context.Context, args []string, blockCount
 	config := locate.Config{Reader: s.reader, Accounts: append(accounts, knownAccounts...), BlockCount: blockCount}
 	scope := "the node only; blocks above the pin and uncredited outputs of an address need --external-peer"
 	if blockCount > 0 && s.hasExternalPeers() {
-		if _, config.Chain, err = s.syncFollower(ctx, "find"); err != nil {
+		if _, config.Chain, err = s.syncChainReader(ctx, "find"); err != nil {
 			return err
 		}
 		defer config.Chain.Stop()
@@ -80,7 +80,7 @@ func (s *lendSession) parseDepositQuery(args []string) (query locate.Query, _ []
 		return locate.Query{Txid: &outpoint.Hash, Vout: &outpoint.Index}, nil, err
 	}
 	if txid, err := lend.ParseHash(text); err == nil {
-		return locate.Query{Txid: new(external.FromDisplayOrder(txid))}, nil, nil
+		return locate.Query{Txid: new(bitcoin.FromDisplayOrder(txid))}, nil, nil
 	}
 	params := s.node.Verifier().ExternalParams()
 	if script, err := lend.ParseExternalAddress(text, params); err == nil {

@@ -15,9 +15,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // serializedNode lets the members of a group share one test node.
@@ -86,7 +86,7 @@ func TestFirstNodeCannotPreventTheReleaseOfASmallOutput(t *testing.T) {
 	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(9_999, f.getDepositScript()), wire.NewTxOut(9_999, f.getDepositScript()))
 	f.MineBlocks(lend.MinConfirmations, payment)
 	f.addKey()
-	txid := external.ToDisplayOrder(payment.TxHash())
+	txid := bitcoin.ToDisplayOrder(payment.TxHash())
 	inventedDeposit := append(append(make([]byte, 32), txid[:]...), make([]byte, 6*32)...)
 	for output, liar := range map[string]lyingNode{
 		":0 ": {lendFixture: f, viewName: "getDeposit", output: inventedDeposit},

@@ -20,8 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // lyingNode replaces one word in the output of a view, and subtracts nonceLag from each nonce.
@@ -101,7 +101,7 @@ func TestRepeatedCommandNeverReportsTheEarlierReceipt(t *testing.T) {
 func TestNodeCannotChooseTheReleasedDeposit(t *testing.T) {
 	f := newLendFixture(t)
 	named, other := f.creditDeposit(), f.creditDeposit()
-	liar := lyingNode{lendFixture: f, viewName: "getDeposit", word: common.Hash(external.NewOutputID(other))}
+	liar := lyingNode{lendFixture: f, viewName: "getDeposit", word: common.Hash(bitcoin.NewOutputID(other))}
 	require.NoError(t, liar.executeCommand("release "+named.String()+" "+lendPayeeAddress))
 	f.requireOutput("output "+named.String(), "released")
 	f.requireOutput("output "+other.String(), "credited")

@@ -20,7 +20,7 @@ func (s *lendSession) newReconcileVerb() *cobra.Command {
 		if config.Accounts, err = s.loadKnownAccounts(); err != nil {
 			return err
 		}
-		if config.Network, config.Chain, err = s.syncFollower(ctx, "reconcile"); err != nil {
+		if config.Network, config.Chain, err = s.syncChainReader(ctx, "reconcile"); err != nil {
 			return err
 		}
 		defer config.Chain.Stop()

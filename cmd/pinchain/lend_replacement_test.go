@@ -9,20 +9,20 @@ import (
 	"github.com/ethereum/go-ethereum"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 // registerPayment returns the unmined payment of the payout of outpoint with fee.
 func (f *lendFixture) registerPayment(outpoint wire.OutPoint, fee int64) *wire.MsgTx {
 	deployment, err := lend.LoadDeployment(f.directory.LendPath())
 	require.NoError(f.t, err)
-	return f.RegisterPayment(lend.NewClient(f, deployment, f.Accounts[3].Key), external.NewOutputID(outpoint), fee)
+	return f.RegisterPayment(lend.NewClient(f, deployment, f.Accounts[3].Key), bitcoin.NewOutputID(outpoint), fee)
 }
 
 // creditFirstVersion returns two versions of a payment to account 0, and the block on which the first is mined and credited.
-func (f *lendFixture) creditFirstVersion() (first, second *wire.MsgTx, fork *externaltest.Block) {
+func (f *lendFixture) creditFirstVersion() (first, second *wire.MsgTx, fork *bitcointest.Block) {
 	deposit := f.creditDeposit()
 	f.requireOutput("release "+deposit.String()+" "+f.requireOutput("address", "bcrt1q"), "DepositReleased")
 	first, second, fork = f.registerPayment(deposit, 350), f.registerPayment(deposit, 700), f.Pin
@@ -31,7 +31,7 @@ func (f *lendFixture) creditFirstVersion() (first, second *wire.MsgTx, fork *ext
 	return first, second, fork
 }
 
-func (f *lendFixture) reorganizeChain(fork *externaltest.Block, payment *wire.MsgTx) {
+func (f *lendFixture) reorganizeChain(fork *bitcointest.Block, payment *wire.MsgTx) {
 	f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, payment)
 }
 
@@ -70,7 +70,7 @@ func TestPaymentOfOneCopySettlesASeizure(t *testing.T) {
 			require.Error(t, err)
 			f.requireUnpaidPayoutCount(1)
 
-			payment := f.registerPayment(externaltest.GetOutpoint(versions[paidIndex], 0), 350)
+			payment := f.registerPayment(bitcointest.GetOutpoint(versions[paidIndex], 0), 350)
 			f.MineBlocks(lend.MinConfirmations, payment)
 			_, err = f.runCommand("retire-custodian-key 0")
 			require.ErrorContains(t, err, "1 liquidations owe a surplus")

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // lendSession is the state of one `pinchain lend` invocation.
@@ -183,6 +183,6 @@ func (s *lendSession) printField(name string, value any) {
 	s.printLine("%-23s%v", name+":", value)
 }
 
-func (s *lendSession) getExternalNetwork() external.Network {
-	return external.Network(s.node.Verifier().ExternalParams().Name)
+func (s *lendSession) getExternalNetwork() bitcoin.Network {
+	return bitcoin.Network(s.node.Verifier().ExternalParams().Name)
 }

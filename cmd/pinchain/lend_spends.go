@@ -27,7 +27,7 @@ func (s *spendSearch) correctStatuses(ctx context.Context, unpayable ...*contrac
 		return nil
 	}
 	if s.scanner == nil {
-		_, chain, err := s.syncFollower(ctx, s.command.Name())
+		_, chain, err := s.syncChainReader(ctx, s.command.Name())
 		if err != nil {
 			return err
 		}

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const lendPayeeAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
@@ -165,7 +165,7 @@ func (f *lendFixture) Verifier() *client.Verifier { return cmp.Or(f.verifier, f.
 func TestDeployDerivesThePinAgeFromTheExternalNetwork(t *testing.T) {
 	f := newLendFixture(t)
 	require.NotContains(t, f.requireOutput("status", "max-pin-age: 30s"), "below the default")
-	for _, name := range []external.Network{external.Mainnet, external.Signet, external.Testnet4} {
+	for _, name := range []bitcoin.Network{bitcoin.Mainnet, bitcoin.Signet, bitcoin.Testnet4} {
 		network, err := *f.Network, error(nil)
 		network.External.Network = name
 		f.verifier, err = client.LoadVerifier(prooftest.WriteGenesis(t, &network))

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func (s *lendSession) newUserVerbs() []*cobra.Command {
@@ -63,7 +63,7 @@ func (s *lendSession) bindAmountAndAccount(
 }
 
 // bindDeposit adapts an operation to the argument OUTPUT.
-func (s *lendSession) bindDeposit(operation func(*lend.Client, context.Context, external.OutputID) (*types.Receipt, error)) lendTransaction {
+func (s *lendSession) bindDeposit(operation func(*lend.Client, context.Context, bitcoin.OutputID) (*types.Receipt, error)) lendTransaction {
 	return func(ctx context.Context, args []string) (*types.Receipt, error) {
 		deposit, err := s.findDeposit(ctx, args[0])
 		if err != nil {

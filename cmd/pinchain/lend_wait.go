@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
@@ -94,7 +94,7 @@ func (s *lendSession) isCreditProven(ctx context.Context, account common.Address
 
 // confirmPayment returns an empty progress text if a verified receipt shows the payout as paid. A command without
 // a key needs the answers of more nodes than may lie. unpaidTime is the last time at which a node reported no payment.
-func (s *lendSession) confirmPayment(ctx context.Context, id external.OutputID, unpaidTime *time.Time) (progress string, err error) {
+func (s *lendSession) confirmPayment(ctx context.Context, id bitcoin.OutputID, unpaidTime *time.Time) (progress string, err error) {
 	errUnpaid := errors.New("the payout is not paid")
 	checkPaid := func(ctx context.Context, reader *lend.Reader) (struct{}, error) {
 		payout, err := reader.GetEffectivePayout(ctx, id)
@@ -140,7 +140,7 @@ func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 			return "", err
 		}
 		if lend.PayoutStatus(payout.Status) == lend.PayoutPaid {
-			return s.confirmPayment(ctx, external.NewOutputID(outpoint), &unpaidTime)
+			return s.confirmPayment(ctx, bitcoin.NewOutputID(outpoint), &unpaidTime)
 		}
 		unpaidTime = time.Now()
 		switch lend.PayoutStatus(payout.Status) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 

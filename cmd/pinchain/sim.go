@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 func init() { subcommands = append(subcommands, newSimCommand()) }
@@ -60,7 +60,7 @@ func (s *simCommands) newHistoryCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&config.UnspentOutputCount, "outputs", 100_000, "number of unspent background outputs")
 	flags.Uint64Var(&config.Seed, "seed", 1, "random seed")
-	flags.StringVar((*string)(&config.Network), "network", string(external.Regtest), "regtest or retarget")
+	flags.StringVar((*string)(&config.Network), "network", string(bitcoin.Regtest), "regtest or retarget")
 	flags.Func("end-time", "timestamp of the tip, such as 2027-01-08T12:00:00Z (default now)", func(text string) error {
 		return config.EndTime.UnmarshalText([]byte(strings.TrimSpace(text)))
 	})

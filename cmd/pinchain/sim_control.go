@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/ledger"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 )
 
 // simCall is one invocation of a verb on a running simulator.

@@ -101,7 +101,7 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 		}
 	}
 	s.headers = verify.PrunedSource{HeaderSource: s.node, Fallbacks: sources[1:]}
-	network, chain, err := s.syncFollower(ctx, "verifier")
+	network, chain, err := s.syncChainReader(ctx, "verifier")
 	if err != nil {
 		return err
 	}

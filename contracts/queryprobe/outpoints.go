@@ -7,14 +7,14 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // PackOutpoints returns the outpoints argument of runQueries.
 func PackOutpoints(outpoints []wire.OutPoint) []byte {
 	var packed []byte
 	for _, outpoint := range outpoints {
-		txid := external.ToDisplayOrder(outpoint.Hash)
+		txid := bitcoin.ToDisplayOrder(outpoint.Hash)
 		packed = binary.BigEndian.AppendUint32(append(packed, txid[:]...), outpoint.Index)
 	}
 	return packed

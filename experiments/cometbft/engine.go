@@ -2,7 +2,7 @@
 //
 // Each CometBFT block holds one transaction, the payload of the same height. Only the consensus
 // and block sync reactors run: there is no mempool, indexer, peer exchange or RPC server.
-// journal/consensus-engine.md gives the measurements and the reason for each departure from
+// journal/decisions/consensus-engine.md gives the measurements and the reason for each departure from
 // CometBFT's own node.
 //
 // Invariants:

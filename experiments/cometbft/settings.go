@@ -22,7 +22,7 @@ const (
 	chainIDHashBytes = 20
 )
 
-// newConsensusConfig returns the tuning that journal/consensus-engine.md measures.
+// newConsensusConfig returns the tuning that journal/decisions/consensus-engine.md measures.
 func newConsensusConfig(directory string) *cmtconfig.ConsensusConfig {
 	config := cmtconfig.DefaultConsensusConfig()
 	config.RootDir = directory
@@ -35,7 +35,7 @@ func newConsensusConfig(directory string) *cmtconfig.ConsensusConfig {
 	return config
 }
 
-// newConnectionConfig returns the tuning that journal/consensus-engine.md measures.
+// newConnectionConfig returns the tuning that journal/decisions/consensus-engine.md measures.
 func newConnectionConfig() conn.MConnConfig {
 	config := conn.DefaultMConnConfig()
 	config.FlushThrottle = 5 * time.Millisecond

@@ -1,5 +1,5 @@
 // Package commitment holds the two Merkle trees that lost to LtHash as the state commitment. Both
-// are entirely in memory and keep one version, which favors them. See journal/state-commitment.md.
+// are entirely in memory and keep one version, which favors them. See journal/decisions/state-commitment.md.
 package commitment
 
 import (

@@ -3,7 +3,7 @@
 // It is only a fast path, and never rejects a signature: it returns the signer that libsecp256k1
 // would, or no answer, and the caller then asks libsecp256k1. Each result is checked against the
 // curve equation with independent arithmetic, so an error in the vector arithmetic yields no answer.
-// It handles only public data, and does not run in constant time. See journal/execution-speed.md.
+// It handles only public data, and does not run in constant time. See journal/decisions/execution-speed.md.
 package ecrecover
 
 import (

@@ -1,6 +1,6 @@
 // Package interpreter runs the message calls of a block's transactions under the Osaka rules, in place of go-ethereum's
 // interpreter. It reuses its frames and keeps the hot state of a frame in registers.
-// It is not in the node, because it is a second implementation of the EVM. See journal/interpreter.md.
+// It is not in the node, because it is a second implementation of the EVM. See journal/decisions/interpreter.md.
 //
 // go-ethereum still validates the transaction, buys and refunds gas, and runs precompiles and contract creations.
 //

@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
@@ -136,8 +136,8 @@ func (c *comparison) measureExport() {
 // queryRound holds the keys and answers of queriesPerRound queries.
 type queryRound struct {
 	outpoints []wire.OutPoint
-	ids       []external.OutputID
-	outputs   []external.Output
+	ids       []bitcoin.OutputID
+	outputs   []bitcoin.Output
 }
 
 type queryKind struct {
@@ -145,24 +145,24 @@ type queryKind struct {
 	batchSize int
 	isAbsent  bool
 	// run answers the queries from start to end, and sets at least their Confirmations.
-	run func(r *queryRound, view external.View, start, end int) error
+	run func(r *queryRound, view bitcoin.View, start, end int) error
 }
 
-func (r *queryRound) queryBatch(view external.View, start, end int) error {
+func (r *queryRound) queryBatch(view bitcoin.View, start, end int) error {
 	return view.GetOutputsByID(r.ids[start:end], r.outputs[start:end])
 }
 
-func (r *queryRound) queryOutput(view external.View, index, _ int) (err error) {
+func (r *queryRound) queryOutput(view bitcoin.View, index, _ int) (err error) {
 	r.outputs[index], err = view.GetOutput(r.outpoints[index])
 	return err
 }
 
-func (r *queryRound) queryConfirmations(view external.View, index, _ int) (err error) {
+func (r *queryRound) queryConfirmations(view bitcoin.View, index, _ int) (err error) {
 	r.outputs[index].Confirmations, err = view.GetConfirmations(r.outpoints[index].Hash)
 	return err
 }
 
-func (r *queryRound) queryConfirmationsBatch(view external.View, start, end int) error {
+func (r *queryRound) queryConfirmationsBatch(view bitcoin.View, start, end int) error {
 	txids, counts := make([]chainhash.Hash, end-start), make([]uint32, end-start)
 	for index := range txids {
 		txids[index] = r.outpoints[start+index].Hash
@@ -176,7 +176,7 @@ func (r *queryRound) queryConfirmationsBatch(view external.View, start, end int)
 
 func (c *comparison) measureQueries(distribution string, drawIndex func() int) {
 	runtime.GC()
-	round := &queryRound{make([]wire.OutPoint, queriesPerRound), make([]external.OutputID, queriesPerRound), make([]external.Output, queriesPerRound)}
+	round := &queryRound{make([]wire.OutPoint, queriesPerRound), make([]bitcoin.OutputID, queriesPerRound), make([]bitcoin.Output, queriesPerRound)}
 	for _, kind := range []queryKind{
 		{"one batch", queriesPerRound, false, (*queryRound).queryBatch},
 		{"batches of 32", 32, false, (*queryRound).queryBatch},
@@ -193,7 +193,7 @@ func (c *comparison) measureQueries(distribution string, drawIndex func() int) {
 				if kind.isAbsent {
 					slices.Reverse(outpoint.Hash[:])
 				}
-				round.outpoints[index], round.ids[index] = outpoint, external.NewOutputID(outpoint)
+				round.outpoints[index], round.ids[index] = outpoint, bitcoin.NewOutputID(outpoint)
 			}
 		}
 		name := fmt.Sprintf("%d %s keys, %s", queriesPerRound, distribution, kind.name)
@@ -212,7 +212,7 @@ func (c *comparison) runQueries(s *subject, kind queryKind, round *queryRound) t
 		}
 	})
 	require.NoError(c, err)
-	require.False(c, slices.ContainsFunc(round.outputs, func(output external.Output) bool { return (output.Confirmations == 0) != kind.isAbsent }))
+	require.False(c, slices.ContainsFunc(round.outputs, func(output bitcoin.Output) bool { return (output.Confirmations == 0) != kind.isAbsent }))
 	return elapsed
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
@@ -47,8 +47,8 @@ func TestStoresAndNaiveViewAgree(t *testing.T) {
 // Inputs are drawn from all branches, so some are missing or spent.
 func (w *workload) mineRandomBranch(t *testing.T, outpoints []wire.OutPoint) []wire.OutPoint {
 	oldHeight := w.tip.Ref.Height
-	w.tip = w.tip.Ancestor(oldHeight - min(oldHeight, external.Height(w.random.IntN(61))))
-	for newHeight := oldHeight + 1 + external.Height(w.random.IntN(80)); w.tip.Ref.Height < newHeight; {
+	w.tip = w.tip.Ancestor(oldHeight - min(oldHeight, bitcoin.Height(w.random.IntN(61))))
+	for newHeight := oldHeight + 1 + bitcoin.Height(w.random.IntN(80)); w.tip.Ref.Height < newHeight; {
 		transactions := make([]*wire.MsgTx, w.random.IntN(4))
 		for index := range transactions {
 			inputs := make([]wire.OutPoint, 8)
@@ -57,9 +57,9 @@ func (w *workload) mineRandomBranch(t *testing.T, outpoints []wire.OutPoint) []w
 				inputs[input] = outpoints[len(outpoints)-1-outputAge]
 			}
 			outputCount := []int{1, 2, 2, 3, 17}[w.random.IntN(5)]
-			transactions[index] = externaltest.NewTransaction(inputs, slices.Repeat([]*wire.TxOut{externaltest.NewOutput(w.random.Int64())}, outputCount)...)
+			transactions[index] = bitcointest.NewTransaction(inputs, slices.Repeat([]*wire.TxOut{bitcointest.NewOutput(w.random.Int64())}, outputCount)...)
 			for vout := range outputCount {
-				outpoints = append(outpoints, externaltest.GetOutpoint(transactions[index], vout))
+				outpoints = append(outpoints, bitcointest.GetOutpoint(transactions[index], vout))
 			}
 		}
 		w.extendTip(t, transactions...)
@@ -68,10 +68,10 @@ func (w *workload) mineRandomBranch(t *testing.T, outpoints []wire.OutPoint) []w
 }
 
 // movePin connects the chain of pin, makes pin the executed pin, and returns its view.
-func (s *subject) movePin(t *testing.T, pin *externaltest.Block) external.View {
+func (s *subject) movePin(t *testing.T, pin *bitcointest.Block) bitcoin.View {
 	node := s.config.Headers.Get(pin.Ref.Hash)
 	for _, block := range pin.ListBlocksAbove(s.FindConnectedAncestor(node).Height()) {
-		require.NoError(t, s.ConnectBlock(outputindex.PrepareBlock(node.Ancestor(block.Ref.Height), externaltest.ParseBlock(block.MsgBlock)), outputindex.Certified))
+		require.NoError(t, s.ConnectBlock(outputindex.PrepareBlock(node.Ancestor(block.Ref.Height), bitcointest.ParseBlock(block.MsgBlock)), outputindex.Certified))
 	}
 	require.NoError(t, s.SetExecutedPin(node))
 	view, err := s.GetView(node)
@@ -79,19 +79,19 @@ func (s *subject) movePin(t *testing.T, pin *externaltest.Block) external.View {
 	return view
 }
 
-func (s *subject) exportRecords(t *testing.T, pin *externaltest.Block) []recordstore.Record {
+func (s *subject) exportRecords(t *testing.T, pin *bitcointest.Block) []recordstore.Record {
 	var records []recordstore.Record
 	s.scanExport(t, pin, func(record *recordstore.Record) { records = append(records, *record) })
 	return records
 }
 
 type answer struct {
-	output        external.Output
+	output        bitcoin.Output
 	confirmations uint32
 }
 
 // queryOutpoints releases view.
-func queryOutpoints(t *testing.T, view external.View, outpoints []wire.OutPoint) []answer {
+func queryOutpoints(t *testing.T, view bitcoin.View, outpoints []wire.OutPoint) []answer {
 	defer view.Release()
 	answers := make([]answer, len(outpoints))
 	for index, outpoint := range outpoints {

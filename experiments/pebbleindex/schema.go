@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -22,8 +22,8 @@ const (
 
 	// transactionKeyBytes and outputKeyBytes are the lengths of the key prefixes that all versions
 	// of one transaction, and of one output, share.
-	transactionKeyBytes = 1 + external.OutputIDPrefixBytes
-	outputKeyBytes      = 1 + len(external.OutputID{})
+	transactionKeyBytes = 1 + bitcoin.OutputIDPrefixBytes
+	outputKeyBytes      = 1 + len(bitcoin.OutputID{})
 	versionKeyBytes     = outputKeyBytes + 8
 	versionValueBytes   = 49
 )
@@ -78,11 +78,11 @@ func decodeVersion(key, value []byte) (recordstore.Version, error) {
 	version := recordstore.Version{
 		Branch: recordstore.BranchID(binary.BigEndian.Uint32(key[outputKeyBytes+4:])),
 		Record: recordstore.Record{
-			ID:          external.OutputID(key[1:]),
-			Height:      external.Height(binary.BigEndian.Uint32(key[outputKeyBytes:])),
+			ID:          bitcoin.OutputID(key[1:]),
+			Height:      bitcoin.Height(binary.BigEndian.Uint32(key[outputKeyBytes:])),
 			ScriptHash:  [32]byte(value),
 			Value:       binary.BigEndian.Uint64(value[32:]),
-			SpentHeight: external.Height(binary.BigEndian.Uint32(value[40:])),
+			SpentHeight: bitcoin.Height(binary.BigEndian.Uint32(value[40:])),
 			TxidSuffix:  recordstore.TxidSuffix(value[44:]),
 		},
 	}

@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 func FuzzDecodeVersion(f *testing.F) {
 	for _, record := range []*recordstore.Record{
-		{ID: external.OutputID{1}, ScriptHash: [32]byte{2}, Value: 3, Height: 4, SpentHeight: 5, Coinbase: true},
-		{ID: external.OutputID(bytes.Repeat([]byte{0xff}, 32)), TxidSuffix: recordstore.TxidSuffix{6}, Unspendable: true},
+		{ID: bitcoin.OutputID{1}, ScriptHash: [32]byte{2}, Value: 3, Height: 4, SpentHeight: 5, Coinbase: true},
+		{ID: bitcoin.OutputID(bytes.Repeat([]byte{0xff}, 32)), TxidSuffix: recordstore.TxidSuffix{6}, Unspendable: true},
 	} {
 		f.Add(appendKey(nil, record, 7), appendValue(nil, record))
 	}

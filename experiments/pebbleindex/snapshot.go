@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -19,7 +19,7 @@ type snapshot struct {
 }
 
 // ReadOutputs seeks one iterator in ascending order, so that it reuses open tables and blocks.
-func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []recordstore.Version)) error {
+func (s *snapshot) ReadOutputs(ids []bitcoin.OutputID, visit func(int, []recordstore.Version)) error {
 	order := make([]int, len(ids))
 	for index := range order {
 		order[index] = index

@@ -1,5 +1,5 @@
 // Package pebbleindex implements recordstore.Store on Pebble. It lost to shardstore (see
-// journal/output-index-shards.md), and is the reference for its differential test and benchmark.
+// journal/decisions/output-index-shards.md), and is the reference for its differential test and benchmark.
 //
 // Every write is an ingestion of sorted tables. That is atomic and durable, and bypasses the
 // write-ahead log and the memtable. The data is recomputable, so a store in which corruption was
@@ -32,7 +32,7 @@ const (
 	corruptionMarker = "CORRUPT"
 )
 
-// Pebble's configuration; journal/output-index.md has the measurements.
+// Pebble's configuration; journal/decisions/output-index.md has the measurements.
 const (
 	targetFileBytes = 64 << 20
 	dataBlockBytes  = 16 << 10

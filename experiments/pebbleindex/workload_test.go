@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 )
 
 const transactionsPerBlock = 4000
@@ -57,7 +57,7 @@ func (s *subject) executeBlocks(tb testing.TB, blocks []*rawblock.Block) {
 	}
 }
 
-func (s *subject) scanExport(tb testing.TB, pin *externaltest.Block, visit func(*recordstore.Record)) {
+func (s *subject) scanExport(tb testing.TB, pin *bitcointest.Block, visit func(*recordstore.Record)) {
 	exporter, err := s.NewExporter(s.config.Headers.Get(pin.Ref.Hash))
 	require.NoError(tb, err)
 	defer exporter.Release()
@@ -69,15 +69,15 @@ func (s *subject) scanExport(tb testing.TB, pin *externaltest.Block, visit func(
 
 // workload generates full valid blocks whose inputs are uniform over all unspent outputs.
 type workload struct {
-	chain   *externaltest.Chain
+	chain   *bitcointest.Chain
 	config  outputindex.Config
 	random  *rand.Rand
-	tip     *externaltest.Block
+	tip     *bitcointest.Block
 	unspent []wire.OutPoint
 }
 
 func newWorkload(spentWindow uint32, seed uint64) *workload {
-	chain := externaltest.NewChain(spentWindow)
+	chain := bitcointest.NewChain(spentWindow)
 	params := *chain.Params
 	params.CoinbaseMaturity = 1
 	config := outputindex.Config{SpentWindow: spentWindow, Params: &params, Headers: headertree.New(&params)}
@@ -101,7 +101,7 @@ func (w *workload) mineBlocks(tb testing.TB, blockCount, inputCount, outputCount
 		for len(body.Transactions) <= transactionsPerBlock && len(w.unspent) >= inputCount {
 			body.Transactions = append(body.Transactions, &wire.MsgTx{TxIn: w.drawInputs(inputCount), TxOut: outputs})
 		}
-		blocks[index] = externaltest.ParseBlock(body)
+		blocks[index] = bitcointest.ParseBlock(body)
 		for _, transaction := range blocks[index].Transactions {
 			for vout := range blocks[index].GetOutputs(&transaction) {
 				w.unspent = append(w.unspent, wire.OutPoint{Hash: transaction.Txid, Index: uint32(vout)})

@@ -17,8 +17,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 )
 
 // MaxAuditAccounts is the most accounts whose audit always fits the gas limit of one transaction:
@@ -56,7 +56,7 @@ func (c *Client) ClaimWithoutSearch(ctx context.Context, account common.Address,
 }
 
 func packClaimDeposit(account common.Address, keyVersion uint8, outpoint wire.OutPoint) []byte {
-	return lendBinding.PackClaimDeposit(account, keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	return lendBinding.PackClaimDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
 }
 
 // CheckClaimsResumed returns the EnforcedPause or StalePin with which the node would refuse every claim. It sends no transaction.
@@ -70,7 +70,7 @@ func (c *Client) CheckClaimsResumed(ctx context.Context) error {
 }
 
 // ReinstateDeposit returns an evicted deposit to its position.
-func (c *Client) ReinstateDeposit(ctx context.Context, id external.OutputID) (*types.Receipt, error) {
+func (c *Client) ReinstateDeposit(ctx context.Context, id bitcoin.OutputID) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackReinstateDeposit(id))
 }
 
@@ -119,7 +119,7 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 // ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
 // small for a claim. The contract refuses a larger one as an UnknownDeposit.
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
-	receipt, err := c.sendClaim(ctx, outpoint, lendBinding.PackReleaseSmallOutput(keyVersion, external.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
+	receipt, err := c.sendClaim(ctx, outpoint, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
 		return nil, fmt.Errorf("%w, and a contract below version %d cannot release an output below min-deposit: for that, run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
 	}
@@ -127,18 +127,18 @@ func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpo
 }
 
 // RequestRelease irrevocably orders the payout of a deposit to payeeScript.
-func (c *Client) RequestRelease(ctx context.Context, id external.OutputID, payeeScript []byte) (*types.Receipt, error) {
+func (c *Client) RequestRelease(ctx context.Context, id bitcoin.OutputID, payeeScript []byte) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRequestRelease(id, payeeScript))
 }
 
 // Liquidate seizes a deposit for payeeScript, and repays at most maxRepayment of its owner's debt.
-func (c *Client) Liquidate(ctx context.Context, id external.OutputID, maxRepayment *big.Int, payeeScript []byte) (*types.Receipt, error) {
+func (c *Client) Liquidate(ctx context.Context, id bitcoin.OutputID, maxRepayment *big.Int, payeeScript []byte) (*types.Receipt, error) {
 	return c.sendWithAllowance(ctx, maxRepayment, lendBinding.PackLiquidate(id, maxRepayment, payeeScript))
 }
 
 // GetPaymentVersion returns the values that determine the txid of payment, which has an input and an output.
 func GetPaymentVersion(payment *wire.MsgTx) contracts.PaymentVersion {
-	version := contracts.PaymentVersion{OutputId: external.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
+	version := contracts.PaymentVersion{OutputId: bitcoin.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
 	if len(payment.TxOut) > 1 {
 		version.SecondOutputValue = uint64(payment.TxOut[1].Value)
 	}
@@ -159,16 +159,16 @@ func (c *Client) RegisterPayments(ctx context.Context, versions ...contracts.Pay
 }
 
 // RefreshPayout records the external block that contains a payout's output after a reorg.
-func (c *Client) RefreshPayout(ctx context.Context, id external.OutputID) (*types.Receipt, error) {
+func (c *Client) RefreshPayout(ctx context.Context, id bitcoin.OutputID) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRefreshPayout(id))
 }
 
 // ProvePayout is RefreshPayout for an output that has left the spent window. The transaction at
 // transactionIndex of block, which the pinned chain has at height, created it.
-func (c *Client) ProvePayout(ctx context.Context, id external.OutputID, height external.Height, block *btcutil.Block, transactionIndex uint32) (*types.Receipt, error) {
+func (c *Client) ProvePayout(ctx context.Context, id bitcoin.OutputID, height bitcoin.Height, block *btcutil.Block, transactionIndex uint32) (*types.Receipt, error) {
 	var branch [][32]byte
 	for _, sibling := range merkle.BuildBranch(block.Transactions(), transactionIndex) {
-		branch = append(branch, external.ToDisplayOrder(sibling))
+		branch = append(branch, bitcoin.ToDisplayOrder(sibling))
 	}
 	return c.sendToCurrentVersion(ctx, lendBinding.PackProvePayout(id, uint32(height), transactionIndex, branch))
 }
@@ -299,7 +299,7 @@ func (c *Client) SetKeyRetired(ctx context.Context, keyVersion uint8, isRetired 
 
 // MigrateDeposit orders the move of a deposit to the newest custodian key, for an external fee in
 // satoshis. It needs RoleAdmin.
-func (c *Client) MigrateDeposit(ctx context.Context, id external.OutputID, fee uint64) (*types.Receipt, error) {
+func (c *Client) MigrateDeposit(ctx context.Context, id bitcoin.OutputID, fee uint64) (*types.Receipt, error) {
 	return c.sendToCurrentVersion(ctx, lendBinding.PackMigrateDeposit(id, new(big.Int).SetUint64(fee)))
 }
 

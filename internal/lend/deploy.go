@@ -17,7 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
@@ -33,7 +33,7 @@ const (
 )
 
 // GetDefaultMaxPinAge returns the age above which the pin of network counts as stalled.
-func GetDefaultMaxPinAge(network external.Network) time.Duration {
+func GetDefaultMaxPinAge(network bitcoin.Network) time.Duration {
 	return pinAgeIntervals * network.BlockInterval()
 }
 
@@ -53,11 +53,11 @@ type Parameters struct {
 
 // DefaultParameters is NewParameters for the simulated external chain.
 func DefaultParameters(custodianKey *btcec.PublicKey) Parameters {
-	return NewParameters(custodianKey, external.Regtest)
+	return NewParameters(custodianKey, bitcoin.Regtest)
 }
 
 // NewParameters returns the default parameters of a deployment whose deposits on network custodianKey controls.
-func NewParameters(custodianKey *btcec.PublicKey, network external.Network) Parameters {
+func NewParameters(custodianKey *btcec.PublicKey, network bitcoin.Network) Parameters {
 	return Parameters{
 		Risk: contracts.RiskParameters{
 			LoanToValueBps:          7000,

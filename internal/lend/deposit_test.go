@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 func TestClaimNeedsSixConfirmationsAndCreditsOnce(t *testing.T) {
@@ -59,7 +59,7 @@ func TestCoinbaseDepositNeedsOneHundredConfirmations(t *testing.T) {
 	block := f.External.MineCustomBlock(f.Pin, func(block *wire.MsgBlock) {
 		block.Transactions[0].TxOut[0].PkScript = f.scheme.BuildOutputScript(f.borrower.Address())
 	})
-	outpoint := externaltest.GetOutpoint(block.Transactions[0], 0)
+	outpoint := bitcointest.GetOutpoint(block.Transactions[0], 0)
 	f.MineBranch(block, 98)
 	_, err := f.claimDeposit(f.borrower, outpoint)
 	f.requireRevert("InsufficientConfirmations")(nil, err)

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 const coin = 100_000_000
@@ -58,15 +58,15 @@ func (f *fixture) newClient(accountIndex int) *lend.Client {
 // payment is an external transaction, with a block in whose descendants it is valid.
 type payment struct {
 	*wire.MsgTx
-	parent *externaltest.Block
+	parent *bitcointest.Block
 }
 
-func (p payment) getOutpoint(vout int) wire.OutPoint { return externaltest.GetOutpoint(p.MsgTx, vout) }
+func (p payment) getOutpoint(vout int) wire.OutPoint { return bitcointest.GetOutpoint(p.MsgTx, vout) }
 
-func (p payment) getID(vout int) external.OutputID { return external.NewOutputID(p.getOutpoint(vout)) }
+func (p payment) getID(vout int) bitcoin.OutputID { return bitcoin.NewOutputID(p.getOutpoint(vout)) }
 
 func (p payment) newSpend(vout int, outputs ...*wire.TxOut) *wire.MsgTx {
-	return externaltest.NewTransaction([]wire.OutPoint{p.getOutpoint(vout)}, append(outputs, wire.NewTxOut(1, payeeScript))...)
+	return bitcointest.NewTransaction([]wire.OutPoint{p.getOutpoint(vout)}, append(outputs, wire.NewTxOut(1, payeeScript))...)
 }
 
 // newPayment returns an unmined payment to the borrower's deposit address.
@@ -99,7 +99,7 @@ func (f *fixture) creditDeposits(values ...int64) payment {
 }
 
 func packClaim(owner *lend.Client, outpoint wire.OutPoint) []byte {
-	return binding.PackClaimDeposit(owner.Address(), 0, external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	return binding.PackClaimDeposit(owner.Address(), 0, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
 }
 
 func (f *fixture) claimDeposit(sender *lend.Client, outpoint wire.OutPoint) (*types.Receipt, error) {
@@ -119,7 +119,7 @@ func (f *fixture) setPrice(tokenCount int64) {
 }
 
 // reorganizeChain pins a longer branch from fork, whose first block holds transactions.
-func (f *fixture) reorganizeChain(fork *externaltest.Block, transactions ...*wire.MsgTx) {
+func (f *fixture) reorganizeChain(fork *bitcointest.Block, transactions ...*wire.MsgTx) {
 	f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, transactions...)
 }
 

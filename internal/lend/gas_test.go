@@ -9,8 +9,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // buildLoanBook credits depositCount outputs of one payment to each of accountCount new accounts.
@@ -25,7 +25,7 @@ func (f *fixture) buildLoanBook(accountCount, depositCount int) ([]common.Addres
 		}
 	}
 	f.MineBlocks(lend.MinConfirmations, deposits.MsgTx)
-	txid := external.ToDisplayOrder(deposits.TxHash())
+	txid := bitcoin.ToDisplayOrder(deposits.TxHash())
 	for index, account := range accounts {
 		var inputs [][]byte
 		for offset := range depositCount {

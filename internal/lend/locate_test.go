@@ -8,13 +8,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/locate"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/follower/followertest"
 )
 
 func TestOldOutputWithAHighIndexIsFoundByItsTxid(t *testing.T) {
@@ -22,14 +22,14 @@ func TestOldOutputWithAHighIndexIsFoundByItsTxid(t *testing.T) {
 	f := newFixture(t)
 	scheme, err := f.borrower.GetDepositScheme()
 	require.NoError(t, err)
-	outputs := append(slices.Repeat([]*wire.TxOut{externaltest.NewOutput(1)}, vout), wire.NewTxOut(coin, scheme.BuildOutputScript(f.borrower.Address())))
+	outputs := append(slices.Repeat([]*wire.TxOut{bitcointest.NewOutput(1)}, vout), wire.NewTxOut(coin, scheme.BuildOutputScript(f.borrower.Address())))
 	transaction := f.External.NewPayment(f.Pin, outputs...)
-	outpoint, fork := externaltest.GetOutpoint(transaction, vout), f.Pin
+	outpoint, fork := bitcointest.GetOutpoint(transaction, vout), f.Pin
 	f.MineBlocks(lend.MinConfirmations, transaction)
 	requireStage := func(expected locate.Stage) {
 		t.Helper()
 		config := locate.Config{Reader: f.borrower.Reader, Accounts: []common.Address{f.borrower.Address()}, BlockCount: 1}
-		for _, config.Chain = range []*follower.Follower{nil, followertest.StartFollower(t, f.External, f.Pin).Follower} {
+		for _, config.Chain = range []*chainreader.Reader{nil, readertest.StartReader(t, f.External, f.Pin).Reader} {
 			found, err := locate.FindOutputs(t.Context(), config, locate.Query{Txid: &outpoint.Hash})
 			require.NoError(t, err)
 			require.Equal(t, outpoint, found[len(found)-1].Outpoint)
@@ -41,22 +41,22 @@ func TestOldOutputWithAHighIndexIsFoundByItsTxid(t *testing.T) {
 	f.reorganizeChain(fork)
 	requireStage(locate.Credited)
 	f.MineBlocks(lend.MinConfirmations, transaction)
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
-	f.MineBlocks(lendtest.SpentWindow+1, lend.BuildPayment(outpoint, externaltest.NewOutput(1)))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
+	f.MineBlocks(lendtest.SpentWindow+1, lend.BuildPayment(outpoint, bitcointest.NewOutput(1)))
 	requireStage(locate.Credited)
 }
 
 func TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne(t *testing.T) {
 	f := newFixture(t)
 	moved, orphaned := f.creditDeposits(coin), f.creditDeposits(coin)
-	for _, id := range []external.OutputID{moved.getID(0), orphaned.getID(0)} {
+	for _, id := range []bitcoin.OutputID{moved.getID(0), orphaned.getID(0)} {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), id, payeeScript))
 	}
 	f.reorganizeChain(moved.parent)
 	f.MineBlocks(lendtest.SpentWindow+1, moved.MsgTx, moved.newSpend(0))
 	payouts, err := f.operator.ListPayouts(t.Context(), 0)
 	require.NoError(t, err)
-	scanner := locate.SpendScanner{Reader: f.operator.Reader, Chain: followertest.StartFollower(t, f.External, f.Pin).Follower}
+	scanner := locate.SpendScanner{Reader: f.operator.Reader, Chain: readertest.StartReader(t, f.External, f.Pin).Reader}
 	require.NoError(t, scanner.CorrectStatuses(t.Context(), &payouts[0], &payouts[1]))
 	require.Equal(t, []uint8{uint8(lend.PayoutPaid), uint8(lend.PayoutUnproven)}, []uint8{payouts[0].Status, payouts[1].Status})
 }

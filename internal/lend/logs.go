@@ -13,7 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // logPageBlocks is the longest block range of one eth_getLogs request.
@@ -46,7 +46,7 @@ func (r *Reader) visitLogs(ctx context.Context, first, last uint64, visit func(*
 
 // PayoutOrder holds the terms of a payout that the events of its transaction state.
 type PayoutOrder struct {
-	OutputID                 external.OutputID
+	OutputID                 bitcoin.OutputID
 	Account                  common.Address
 	PayeeScript              []byte
 	PayeeValue, SurplusValue uint64

@@ -12,8 +12,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -29,8 +29,8 @@ type modelOutput struct {
 type positionModel struct {
 	*fixture
 	outputs     []*modelOutput
-	startHeight external.Height
-	view        external.View
+	startHeight bitcoin.Height
+	view        bitcoin.View
 	debt, price int64
 }
 
@@ -76,7 +76,7 @@ func newPositionModel(t *testing.T, r *rapid.T) *positionModel {
 	return m
 }
 
-func (m *positionModel) getOutput(output *modelOutput) external.Output {
+func (m *positionModel) getOutput(output *modelOutput) bitcoin.Output {
 	answer, err := m.view.GetOutput(output.getOutpoint(0))
 	require.NoError(m.t, err)
 	return answer
@@ -84,7 +84,7 @@ func (m *positionModel) getOutput(output *modelOutput) external.Output {
 
 func (m *positionModel) isSpendable(output *modelOutput) bool {
 	answer := m.getOutput(output)
-	return answer.Status == external.StatusUnspent && answer.Confirmations >= 6
+	return answer.Status == bitcoin.StatusUnspent && answer.Confirmations >= 6
 }
 
 func (o *modelOutput) isInPosition() bool {
@@ -127,14 +127,14 @@ func (m *positionModel) executeCall(r *rapid.T, senderIndex int, input []byte, i
 // mineBranch extends or reorganizes the chain. It mines some absent outputs and spends some unspent ones.
 func (m *positionModel) mineBranch(r *rapid.T) {
 	depth := rapid.Uint32Range(0, uint32(m.Pin.Ref.Height-m.startHeight)).Draw(r, "depth")
-	fork := m.Pin.Ancestor(m.Pin.Ref.Height - external.Height(depth))
+	fork := m.Pin.Ancestor(m.Pin.Ref.Height - bitcoin.Height(depth))
 	m.view = m.External.NewView(fork)
 	var transactions []*wire.MsgTx
 	for _, output := range m.outputs {
 		status, choice := m.getOutput(output).Status, rapid.IntRange(0, 7).Draw(r, "choice")
-		if status == external.StatusAbsent && choice < 4 {
+		if status == bitcoin.StatusAbsent && choice < 4 {
 			transactions = append(transactions, output.MsgTx)
-		} else if status == external.StatusUnspent && choice == 7 {
+		} else if status == bitcoin.StatusUnspent && choice == 7 {
 			transactions = append(transactions, output.newSpend(0))
 		}
 	}

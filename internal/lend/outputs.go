@@ -8,8 +8,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 const (
@@ -28,7 +28,7 @@ func (r *Reader) GetReorg(ctx context.Context, index uint64) (contracts.IExterna
 
 // GetConfirmations returns the confirmations of txid at the pin, or 0 if all of its outputs are absent.
 func (r *Reader) GetConfirmations(ctx context.Context, txid chainhash.Hash) (uint32, error) {
-	result, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetConfirmations(external.ToDisplayOrder(txid)), externalBinding.UnpackGetConfirmations)
+	result, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetConfirmations(bitcoin.ToDisplayOrder(txid)), externalBinding.UnpackGetConfirmations)
 	return result.Confirmations, err
 }
 
@@ -53,7 +53,7 @@ func (r *Reader) ListPinnedOutputs(ctx context.Context, txid chainhash.Hash) (ou
 func (r *Reader) filterPinnedOutputs(ctx context.Context, candidates []wire.OutPoint) (outpoints []wire.OutPoint, _ error) {
 	var queries []byte
 	for _, candidate := range candidates {
-		displayTxid := external.ToDisplayOrder(candidate.Hash)
+		displayTxid := bitcoin.ToDisplayOrder(candidate.Hash)
 		queries = binary.BigEndian.AppendUint32(append(queries, displayTxid[:]...), candidate.Index)
 	}
 	words, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetOutputBatch(queries), externalBinding.UnpackGetOutputBatch)
@@ -61,7 +61,7 @@ func (r *Reader) filterPinnedOutputs(ctx context.Context, candidates []wire.OutP
 		return nil, err
 	}
 	for index := range min(len(words)/2, len(candidates)) {
-		if external.Status(words[2*index][summaryStatusOffset]) != external.StatusAbsent {
+		if bitcoin.Status(words[2*index][summaryStatusOffset]) != bitcoin.StatusAbsent {
 			outpoints = append(outpoints, candidates[index])
 		}
 	}

@@ -11,20 +11,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 // liquidateDeposit mints 100,000 tokens for the third party, which then liquidates.
-func (f *fixture) liquidateDeposit(id external.OutputID) (*types.Receipt, error) {
+func (f *fixture) liquidateDeposit(id bitcoin.OutputID) (*types.Receipt, error) {
 	budget := lend.NewAmount(100_000)
 	f.requireSuccess(f.operator.MintTokens(f.t.Context(), f.thirdParty.Address(), budget))
 	return f.thirdParty.Liquidate(f.t.Context(), id, budget, payeeScript)
 }
 
-func (f *fixture) requirePayout(expected lend.PayoutStatus, id external.OutputID) contracts.PayoutView {
+func (f *fixture) requirePayout(expected lend.PayoutStatus, id bitcoin.OutputID) contracts.PayoutView {
 	f.t.Helper()
 	payout, err := f.operator.GetPayout(f.t.Context(), id)
 	require.NoError(f.t, err)
@@ -38,7 +38,7 @@ func TestReleaseKeepsTheDebtWithinTheLimit(t *testing.T) {
 	deposits := f.creditDeposits(coin, coin)
 	f.requireSuccess(f.borrowTokens(35_000))
 	f.requireRevert("NotDepositOwner")(f.thirdParty.RequestRelease(ctx, deposits.getID(0), payeeScript))
-	f.requireRevert("UnknownDeposit")(f.borrower.RequestRelease(ctx, external.OutputID{}, payeeScript))
+	f.requireRevert("UnknownDeposit")(f.borrower.RequestRelease(ctx, bitcoin.OutputID{}, payeeScript))
 	f.requireRevert("InvalidPayeeScript")(f.borrower.RequestRelease(ctx, deposits.getID(0), nil))
 	f.requireRevert("InvalidPayeeScript")(f.borrower.RequestRelease(ctx, deposits.getID(0), make([]byte, 35)))
 	f.requireRevert("UnknownPayout")(f.borrower.GetPayout(ctx, deposits.getID(0)))
@@ -151,7 +151,7 @@ func TestLiquidationPaysTheBonusAndReturnsTheSurplus(t *testing.T) {
 
 	spend := deposit.newSpend(0, wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
 	f.MineBlocks(6, spend)
-	f.requireSuccess(f.claimDeposit(f.borrower, externaltest.GetOutpoint(spend, 0)))
+	f.requireSuccess(f.claimDeposit(f.borrower, bitcointest.GetOutpoint(spend, 0)))
 	require.EqualValues(t, 4_000_000, f.getPosition().Collateral)
 }
 

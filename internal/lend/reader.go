@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // PayoutPageLength is the most payouts that one ListPayouts call returns. It keeps the call within
@@ -52,7 +52,7 @@ func (r *Reader) GetPosition(ctx context.Context, account common.Address) (contr
 // GetDeposit returns the credit of outpoint. Unlike an output ID, it compares the whole txid.
 // OutputId, Txid and Vout of the result do not depend on the node.
 func (r *Reader) GetDeposit(ctx context.Context, outpoint wire.OutPoint) (contracts.DepositView, error) {
-	id, contract := external.NewOutputID(outpoint), r.Deployment.Lend
+	id, contract := bitcoin.NewOutputID(outpoint), r.Deployment.Lend
 	return QueryAnyNode(ctx, r.node, func(ctx context.Context, node Node) (contracts.DepositView, error) {
 		deposit, err := readContract(ctx, node, contract, lendBinding.PackGetDeposit(id), lendBinding.UnpackGetDeposit)
 		if err == nil && GetOutpoint(deposit) != outpoint {
@@ -65,11 +65,11 @@ func (r *Reader) GetDeposit(ctx context.Context, outpoint wire.OutPoint) (contra
 
 // GetOutpoint returns the outpoint of deposit.
 func GetOutpoint(deposit contracts.DepositView) wire.OutPoint {
-	return wire.OutPoint{Hash: external.FromDisplayOrder(deposit.Txid), Index: deposit.Vout}
+	return wire.OutPoint{Hash: bitcoin.FromDisplayOrder(deposit.Txid), Index: deposit.Vout}
 }
 
 // GetPayout returns the payout of a released or seized deposit.
-func (r *Reader) GetPayout(ctx context.Context, id external.OutputID) (contracts.PayoutView, error) {
+func (r *Reader) GetPayout(ctx context.Context, id bitcoin.OutputID) (contracts.PayoutView, error) {
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPayout(id), lendBinding.UnpackGetPayout)
 }
 
@@ -140,7 +140,7 @@ func (r *Reader) VisitPayouts(ctx context.Context, startIndex uint64, visit func
 // IsPayoutBlockPinned reports whether the pinned chain has the block that the contract recorded for
 // the output of a payout. If not, the payout needs RefreshPayout. No view of version 1 returns that
 // block, so it is read from storage, whose layout no upgrade changes.
-func (r *Reader) IsPayoutBlockPinned(ctx context.Context, id external.OutputID) (bool, error) {
+func (r *Reader) IsPayoutBlockPinned(ctx context.Context, id bitcoin.OutputID) (bool, error) {
 	slot := crypto.Keccak256Hash(id[:], common.Hash{31: payoutsSlot}.Bytes()).Big()
 	word, err := r.node.StorageAt(ctx, r.Deployment.Lend, common.BigToHash(slot.Add(slot, common.Big1)), nil)
 	if err != nil {
@@ -156,7 +156,7 @@ func (r *Reader) GetPin(ctx context.Context) (contracts.IExternalChainPin, error
 
 // GetOutput returns an external output as the contract sees it.
 func (r *Reader) GetOutput(ctx context.Context, outpoint wire.OutPoint) (contracts.IExternalChainOutput, error) {
-	input := externalBinding.PackGetOutput(external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	input := externalBinding.PackGetOutput(bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
 	return readContract(ctx, r.node, system.Address, input, externalBinding.UnpackGetOutput)
 }
 

@@ -7,11 +7,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/follower/followertest"
 )
 
 const maxFee = 1000
@@ -20,7 +20,7 @@ type resultsByOutpoint = map[wire.OutPoint]reconcile.Result
 
 func (f *fixture) reconcileBook(accounts ...common.Address) (resultsByOutpoint, reconcile.Report) {
 	report, err := reconcile.CompareOutputs(f.t.Context(), reconcile.Config{
-		Network: f.Network, Reader: f.borrower.Reader, Pins: f.Node, Chain: followertest.StartFollower(f.t, f.External, f.Pin).Follower,
+		Network: f.Network, Reader: f.borrower.Reader, Pins: f.Node, Chain: readertest.StartReader(f.t, f.External, f.Pin).Reader,
 		Accounts: accounts, MaxFee: maxFee, OverdueBlocks: lend.OverdueBlocks,
 	})
 	require.NoError(f.t, err)
@@ -44,10 +44,10 @@ func TestReconciliationClassifiesEachOutput(t *testing.T) {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(vout), payeeScript))
 	}
 	newSpend := func(vout int, output *wire.TxOut) *wire.MsgTx {
-		return externaltest.NewTransaction([]wire.OutPoint{deposits.getOutpoint(vout)}, output)
+		return bitcointest.NewTransaction([]wire.OutPoint{deposits.getOutpoint(vout)}, output)
 	}
 	f.MineBlocks(1, deposits.newSpend(1), newSpend(3, wire.NewTxOut(coin-maxFee, payeeScript)),
-		newSpend(4, wire.NewTxOut(coin-maxFee-1, payeeScript)), newSpend(5, externaltest.NewOutput(coin)))
+		newSpend(4, wire.NewTxOut(coin-maxFee-1, payeeScript)), newSpend(5, bitcointest.NewOutput(coin)))
 	unclaimed, orphaned := f.confirmPayment(coin), f.creditDeposits(coin)
 	f.reorganizeChain(orphaned.parent)
 

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // Every claimed version of a payment keeps its deposit record and its payout, but only one has the credit.
@@ -21,14 +21,14 @@ func (c *Client) sendClaim(ctx context.Context, outpoint wire.OutPoint, input []
 	if !IsRevert(err, "SearchRequired") {
 		return receipt, err
 	}
-	if err := c.searchPayments(ctx, external.NewOutputID(outpoint)); err != nil {
+	if err := c.searchPayments(ctx, bitcoin.NewOutputID(outpoint)); err != nil {
 		return nil, err
 	}
 	return c.sendToLend(ctx, input)
 }
 
 // searchPayments completes the search for id.
-func (c *Client) searchPayments(ctx context.Context, id external.OutputID) error {
+func (c *Client) searchPayments(ctx context.Context, id bitcoin.OutputID) error {
 	for {
 		if isComplete, err := c.AdvanceSearch(ctx, id); err != nil || isComplete {
 			return err
@@ -37,7 +37,7 @@ func (c *Client) searchPayments(ctx context.Context, id external.OutputID) error
 }
 
 // AdvanceSearch sends one transaction of the search for id. That is complete if its verified receipt has no SearchSuspended event.
-func (c *Client) AdvanceSearch(ctx context.Context, id external.OutputID) (isComplete bool, err error) {
+func (c *Client) AdvanceSearch(ctx context.Context, id bitcoin.OutputID) (isComplete bool, err error) {
 	receipt, err := c.sendToLend(ctx, lendBinding.PackSearchPayments(id))
 	if err != nil {
 		return false, fmt.Errorf("search the payments from before the upgrade: %w", err)
@@ -47,12 +47,12 @@ func (c *Client) AdvanceSearch(ctx context.Context, id external.OutputID) (isCom
 
 // GetCredit returns the output that has the credit which id shares with the other versions of its payment.
 // It is zero if id has no registered payment, or none of its versions is credited.
-func (r *Reader) GetCredit(ctx context.Context, id external.OutputID) (contracts.GetCreditOutput, error) {
+func (r *Reader) GetCredit(ctx context.Context, id bitcoin.OutputID) (contracts.GetCreditOutput, error) {
 	return readAddedView(ctx, r, lendBinding.PackGetCredit(id), lendBinding.UnpackGetCredit, contracts.GetCreditOutput{})
 }
 
 // FindReplacement returns the deposit of another version of the same payment that has taken the credit of id, or nil.
-func (r *Reader) FindReplacement(ctx context.Context, id external.OutputID) (*contracts.DepositView, error) {
+func (r *Reader) FindReplacement(ctx context.Context, id bitcoin.OutputID) (*contracts.DepositView, error) {
 	credit, err := r.GetCredit(ctx, id)
 	if err != nil || !credit.IsReplaced {
 		return nil, err
@@ -87,7 +87,7 @@ func (r *Reader) HasReturnedWithoutCredit(ctx context.Context, outpoint wire.Out
 
 // GetEffectivePayout is GetPayout, unless a reorg has removed the output and pinned a version that has a copy
 // of its payout. It then returns that copy.
-func (r *Reader) GetEffectivePayout(ctx context.Context, id external.OutputID) (contracts.PayoutView, error) {
+func (r *Reader) GetEffectivePayout(ctx context.Context, id bitcoin.OutputID) (contracts.PayoutView, error) {
 	payout, err := r.GetPayout(ctx, id)
 	isOrphaned := func(view contracts.PayoutView) bool { return PayoutStatus(view.Status).HasOrphanedBlock() }
 	if err != nil || !isOrphaned(payout) || DepositState(payout.Deposit.State) == DepositMigrated {
@@ -121,7 +121,7 @@ func (r *Reader) CountUnpaidPayouts(ctx context.Context, payouts []*contracts.Pa
 			hasOrphanedPayout[payout.Deposit.Account] = true
 		}
 	}
-	credits, hasPinnedCopy := make([]contracts.GetCreditOutput, len(payouts)), make(map[external.OutputID]bool)
+	credits, hasPinnedCopy := make([]contracts.GetCreditOutput, len(payouts)), make(map[bitcoin.OutputID]bool)
 	for index, payout := range payouts {
 		if !hasOrphanedPayout[payout.Deposit.Account] {
 			continue
@@ -135,14 +135,14 @@ func (r *Reader) CountUnpaidPayouts(ctx context.Context, payouts []*contracts.Pa
 		}
 	}
 	type copyKey struct {
-		creditedID external.OutputID
+		creditedID bitcoin.OutputID
 		keyVersion uint8
 	}
 	counts, isCounted := make(map[uint8]int), make(map[copyKey]bool)
 	for index, payout := range payouts {
 		key, isUnpaid := copyKey{credits[index].CreditedId, payout.Deposit.KeyVersion}, PayoutStatus(payout.Status) != PayoutPaid
 		switch {
-		case !isOrphaned(payout) || key.creditedID == external.OutputID{}:
+		case !isOrphaned(payout) || key.creditedID == bitcoin.OutputID{}:
 		case hasPinnedCopy[key.creditedID]:
 			isUnpaid = false
 		case isMigration(payout):

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // seizeCollateral borrows up to the limit, and has the only spendable deposit seized with a surplus.
-func (f *fixture) seizeCollateral(id external.OutputID) {
+func (f *fixture) seizeCollateral(id bitcoin.OutputID) {
 	f.setPrice(50_000)
 	f.requireSuccess(f.borrower.Borrow(f.t.Context(), f.getPosition().DebtLimit))
 	f.setPrice(42_000)
@@ -23,7 +23,7 @@ func (f *fixture) seizeCollateral(id external.OutputID) {
 }
 
 // registerPayment returns the unmined payment of the payout of id with fee.
-func (f *fixture) registerPayment(id external.OutputID, fee int64) payment {
+func (f *fixture) registerPayment(id bitcoin.OutputID, fee int64) payment {
 	return payment{f.RegisterPayment(f.thirdParty, id, fee), f.Pin}
 }
 
@@ -37,7 +37,7 @@ func (f *fixture) creditSurplus() (first, second payment) {
 	return first, second
 }
 
-func (f *fixture) requireReplacement(keyVersion uint8, outpoint wire.OutPoint, replacedID external.OutputID) {
+func (f *fixture) requireReplacement(keyVersion uint8, outpoint wire.OutPoint, replacedID bitcoin.OutputID) {
 	f.t.Helper()
 	receipt := f.requireSuccess(f.thirdParty.ClaimDeposit(f.t.Context(), f.borrower.Address(), keyVersion, outpoint))
 	require.Empty(f.t, listEvents(receipt, binding.UnpackDepositCreditedEvent))
@@ -108,7 +108,7 @@ func TestSuccessorReplacesOnlyOtherVersions(t *testing.T) {
 	first, second := f.creditSurplus()
 	f.addKey()
 	successorID := f.migrateDeposit(first, 1).getID(0)
-	for id, isReplaced := range map[external.OutputID]bool{first.getID(1): false, successorID: false, second.getID(1): true} {
+	for id, isReplaced := range map[bitcoin.OutputID]bool{first.getID(1): false, successorID: false, second.getID(1): true} {
 		credit, err := f.operator.GetCredit(t.Context(), id)
 		require.NoError(t, err)
 		require.Equal(t, contracts.GetCreditOutput{CreditedId: successorID, IsReplaced: isReplaced}, credit)
@@ -117,12 +117,12 @@ func TestSuccessorReplacesOnlyOtherVersions(t *testing.T) {
 
 func TestOnlyAReceiptProvesThatAViewIsMissing(t *testing.T) {
 	f := newVersionFixture(t, lendtest.DeployVersion2)
-	credit, err := f.operator.NewVerifiedReader().GetCredit(t.Context(), external.OutputID{1})
+	credit, err := f.operator.NewVerifiedReader().GetCredit(t.Context(), bitcoin.OutputID{1})
 	require.NoError(t, err)
 	require.Zero(t, credit)
 
 	liar := member{Node: f.Node, mutex: new(sync.Mutex), refusal: &lend.RevertError{}}
-	_, err = lend.NewClient(liar, f.deployment, f.Accounts[0].Key).NewVerifiedReader().GetCredit(t.Context(), external.OutputID{1})
+	_, err = lend.NewClient(liar, f.deployment, f.Accounts[0].Key).NewVerifiedReader().GetCredit(t.Context(), bitcoin.OutputID{1})
 	require.Error(t, err)
 }
 

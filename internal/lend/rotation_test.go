@@ -9,10 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 const migrationFee = 300
@@ -57,7 +57,7 @@ func TestMigratedDepositCountsExactlyOnceThroughAnyReorg(t *testing.T) {
 		transactions = append(transactions, f.migrateDeposit(transactions[len(transactions)-1], 0))
 	}
 	type step struct {
-		block *externaltest.Block
+		block *bitcointest.Block
 		// minedCount counts the mined prefix of transactions, and confirmations those of the deposit.
 		minedCount, confirmations int
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 func TestParseDecimal(t *testing.T) {
@@ -140,7 +140,7 @@ func TestDepositAddressIsPayableAndSpendableByTheCustodian(t *testing.T) {
 	_, err = ParseExternalAddress(text, &chaincfg.MainNetParams)
 	require.ErrorContains(t, err, "mainnet")
 
-	spend := externaltest.NewTransaction([]wire.OutPoint{{Index: 1}}, externaltest.NewOutput(value-500))
+	spend := bitcointest.NewTransaction([]wire.OutPoint{{Index: 1}}, bitcointest.NewOutput(value-500))
 	fetcher := txscript.NewCannedPrevOutputFetcher(script, value)
 	hashes := txscript.NewTxSigHashes(spend, fetcher)
 	signature, err := txscript.RawTxInWitnessSignature(spend, hashes, 0, value, witnessScript, txscript.SigHashAll, privateKey)

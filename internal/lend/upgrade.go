@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // UpgradeContract deploys the implementation that is compiled into this program, and points the
@@ -61,7 +61,7 @@ func (c *Client) completeUpgrade(ctx context.Context, receipt *types.Receipt, kn
 	if _, err := c.sendToLend(ctx, lendBinding.PackCompleteUpgrade()); err != nil {
 		return err
 	}
-	return c.searchPayments(ctx, external.OutputID{})
+	return c.searchPayments(ctx, bitcoin.OutputID{})
 }
 
 // listCreditedAccounts returns the accounts in the node's events. It fails unless a verified receipt credits each.

@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func (f *fixture) listAccounts() (accounts []common.Address, isComplete bool) {
@@ -74,7 +74,7 @@ func TestReturningBorrowerIsListedOnce(t *testing.T) {
 }
 
 func TestDefaultPinAgeFollowsTheBlockInterval(t *testing.T) {
-	for network, expectedSeconds := range map[external.Network]uint32{external.Regtest: 30, external.Retarget: 30, external.Mainnet: 9000} {
+	for network, expectedSeconds := range map[bitcoin.Network]uint32{bitcoin.Regtest: 30, bitcoin.Retarget: 30, bitcoin.Mainnet: 9000} {
 		require.Equal(t, expectedSeconds, lend.NewParameters(nil, network).Risk.MaxPinAge, network)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -93,7 +93,7 @@ func TestBothDirectoriesAreLocked(t *testing.T) {
 func TestDevnetKeyIsRefusedOutsideADevnet(t *testing.T) {
 	for _, edit := range []func(*protocol.Genesis){
 		func(genesis *protocol.Genesis) { genesis.ChainID++ },
-		func(genesis *protocol.Genesis) { genesis.External.Network = external.Mainnet },
+		func(genesis *protocol.Genesis) { genesis.External.Network = bitcoin.Mainnet },
 	} {
 		config, err := loadConfigText(t, "")
 		require.NoError(t, err)

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/dashboard"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/ordering"

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -89,10 +89,10 @@ func (v *validator) retainViews(ctx context.Context) error {
 }
 
 // computeRetainedHeight returns the argument of RetainViews. The index drops a branch that forks more than spentWindow below it.
-func computeRetainedHeight(oldestPinHeight external.Height, laterReorgs []system.Reorg, spentWindow uint32) external.Height {
+func computeRetainedHeight(oldestPinHeight bitcoin.Height, laterReorgs []system.Reorg, spentWindow uint32) bitcoin.Height {
 	height := oldestPinHeight
 	for _, reorg := range laterReorgs {
-		height = min(height, reorg.ForkHeight+external.Height(spentWindow))
+		height = min(height, reorg.ForkHeight+bitcoin.Height(spentWindow))
 	}
 	return height
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/holiman/uint256"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -43,11 +43,11 @@ type Genesis struct {
 
 // ExternalRules fixes how the network reads the external chain.
 type ExternalRules struct {
-	Network external.Network `json:"network"`
+	Network bitcoin.Network `json:"network"`
 	// PinHash (in display order), PinHeight and PinWork give the pin of the genesis block.
-	PinHash   common.Hash     `json:"pin_hash"`
-	PinHeight external.Height `json:"pin_height"`
-	PinWork   *uint256.Int    `json:"pin_work"`
+	PinHash   common.Hash    `json:"pin_hash"`
+	PinHeight bitcoin.Height `json:"pin_height"`
+	PinWork   *uint256.Int   `json:"pin_work"`
 	// PinLag is the least number of descendants that a pinned header has.
 	PinLag uint32 `json:"pin_lag"`
 	// ConfirmationDepth is the confirmations at the pin that make an anchor count.
@@ -57,13 +57,13 @@ type ExternalRules struct {
 }
 
 // SetPin makes block the pin of the genesis block.
-func (r *ExternalRules) SetPin(block external.BlockRef) {
-	r.PinHash, r.PinHeight, r.PinWork = external.ToDisplayOrder(block.Hash), block.Height, uint256.MustFromBig(block.Work)
+func (r *ExternalRules) SetPin(block bitcoin.BlockRef) {
+	r.PinHash, r.PinHeight, r.PinWork = bitcoin.ToDisplayOrder(block.Hash), block.Height, uint256.MustFromBig(block.Work)
 }
 
 // Pin returns the pin of the genesis block.
-func (r *ExternalRules) Pin() external.BlockRef {
-	return external.BlockRef{Hash: external.FromDisplayOrder(r.PinHash), Height: r.PinHeight, Work: r.PinWork.ToBig()}
+func (r *ExternalRules) Pin() bitcoin.BlockRef {
+	return bitcoin.BlockRef{Hash: bitcoin.FromDisplayOrder(r.PinHash), Height: r.PinHeight, Work: r.PinWork.ToBig()}
 }
 
 // SuperfinalDepth returns the confirmations at an external tip that give ConfirmationDepth at the
@@ -86,7 +86,7 @@ type Validator struct {
 }
 
 // NewGenesis returns a genesis with the default rules and no accounts.
-func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, pin external.BlockRef, validators []Validator) *Genesis {
+func NewGenesis(chainID uint64, timestamp Timestamp, network bitcoin.Network, pin bitcoin.BlockRef, validators []Validator) *Genesis {
 	genesis := &Genesis{
 		FormatVersion: genesisFormatVersion,
 		ChainID:       chainID,
@@ -104,7 +104,7 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network external.Network, p
 
 // IsDevnet reports whether keys that are not secret may be used on the network.
 func (g *Genesis) IsDevnet() bool {
-	return g.ChainID == DevnetChainID && g.External.Network != external.Mainnet
+	return g.ChainID == DevnetChainID && g.External.Network != bitcoin.Mainnet
 }
 
 func (g *Genesis) validate() error {

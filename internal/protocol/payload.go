@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -39,7 +39,7 @@ func (t Timestamp) Seconds() uint64 { return uint64(t) / 1000 }
 
 // Pin is the external header from which a local block answers every query.
 type Pin struct {
-	external.BlockRef
+	bitcoin.BlockRef
 	// ReorgCount is the number of times that the pin has switched branch.
 	ReorgCount uint64
 }
@@ -127,11 +127,11 @@ type Payload struct {
 
 // ForkHeight returns the height of the last external block that the pin shares with the parent's
 // pin. It is meaningful only for a verified payload.
-func (p *Payload) ForkHeight(pinLag uint32) external.Height {
+func (p *Payload) ForkHeight(pinLag uint32) bitcoin.Height {
 	if p.PinProof == nil {
 		return p.Pin.Height
 	}
-	return p.Pin.Height + external.Height(pinLag) - external.Height(p.PinProof.CountHeaders())
+	return p.Pin.Height + bitcoin.Height(pinLag) - bitcoin.Height(p.PinProof.CountHeaders())
 }
 
 // SealedPayload is a payload with its canonical encoding and hash.

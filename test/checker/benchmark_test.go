@@ -20,13 +20,13 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (
@@ -127,7 +127,7 @@ func (r *syntheticRun) startSimulator() {
 }
 
 func (r *syntheticRun) addKey(outpoint wire.OutPoint) pinapi.Outpoint {
-	txid := external.ToDisplayOrder(outpoint.Hash)
+	txid := bitcoin.ToDisplayOrder(outpoint.Hash)
 	r.filter.AddTxid(txid)
 	return pinapi.Outpoint{Txid: txid, Vout: outpoint.Index}
 }
@@ -136,14 +136,14 @@ func (r *syntheticRun) mineChain() {
 	pinCount := int(runDuration.Seconds()) * blocksPerSecond / blocksPerPin
 	mined, err := r.simulator.Mine(r.b.Context(), pinCount+syntheticPinLag)
 	require.NoError(r.b, err)
-	tree, tipHash := chainmodel.NewTree(r.simulator), external.ToDisplayOrder(mined.Hash)
+	tree, tipHash := chainmodel.NewTree(r.simulator), bitcoin.ToDisplayOrder(mined.Hash)
 	require.NoError(r.b, tree.LoadBranch(r.b.Context(), tipHash))
 	tip := tree.GetBlock(tipHash)
 	for index := range pinCount {
 		r.tips = append(r.tips, tip.GetAncestor(tip.Height-uint32(pinCount-1-index)))
 	}
 	for block := tip; block.Parent != nil; block = block.Parent {
-		body, err := r.simulator.GetBlock(r.b.Context(), external.FromDisplayOrder(block.Hash))
+		body, err := r.simulator.GetBlock(r.b.Context(), bitcoin.FromDisplayOrder(block.Hash))
 		require.NoError(r.b, err)
 		for _, transaction := range body.Transactions {
 			txid := transaction.TxHash()
@@ -216,7 +216,7 @@ func (r *syntheticRun) generateCalls(random *rand.Rand) (calls []lend.Call) {
 		}
 		outpoints, txids := make([]wire.OutPoint, *auditQueryCount/20), make([][32]byte, *auditQueryCount/20)
 		for index := range outpoints {
-			outpoints[index], txids[index] = pickElement(random, r.keys...), external.ToDisplayOrder(pickElement(random, r.keys...).Hash)
+			outpoints[index], txids[index] = pickElement(random, r.keys...), bitcoin.ToDisplayOrder(pickElement(random, r.keys...).Hash)
 		}
 		calls = append(calls, lend.Call{To: &r.book.Probe, Data: probeBinding.PackRunQueries(r.book.Lend, accounts, queryprobe.PackOutpoints(outpoints), 0, txids, 0)})
 	}

@@ -14,8 +14,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -65,7 +65,7 @@ func (n *network) buildHistory() *history {
 }
 
 func (n *network) mineTip(parentHash common.Hash, blockCount int) pinapi.ExternalBlock {
-	return convertReference(n.External.MineEmptyBlocks(n.External.GetBlock(external.FromDisplayOrder(parentHash)), blockCount).Ref)
+	return convertReference(n.External.MineEmptyBlocks(n.External.GetBlock(bitcoin.FromDisplayOrder(parentHash)), blockCount).Ref)
 }
 
 func (n *network) buildReorgList() *record.ReorgList {

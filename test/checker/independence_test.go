@@ -28,7 +28,7 @@ var (
 	// publicPackage matches the packages through which any user reads the chain.
 	publicPackage = regexp.MustCompile(`^(client|client/pinapi)$`)
 	// supportPackage matches the contract bindings, the client's imports, and the test genesis.
-	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind)|node/external|` +
+	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind)|bitcoin|` +
 		`protocol|protocol/(listtrie|protocoltest|quorum)|protocol/receiptproof))$`)
 )
 
@@ -36,11 +36,11 @@ var (
 // uses. Those packages also hold the node's rules, such as the quorum size, the successor rule and the
 // output ID. The checker must implement each rule itself, or it would repeat the node's bugs.
 var sharedDeclarations = []string{
+	"internal/bitcoin.FromDisplayOrder",
+	"internal/bitcoin.ToDisplayOrder",
 	"internal/platform/concurrency.Sleep",
 	"internal/platform/errkind.ErrUnavailable",
 	"internal/platform/errkind.Invalidf",
-	"internal/node/external.FromDisplayOrder",
-	"internal/node/external.ToDisplayOrder",
 	"internal/protocol.LoadNetwork",
 	"internal/protocol.MustEncodeRLP",
 }

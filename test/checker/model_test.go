@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 const (
@@ -105,12 +105,12 @@ func (w *workload) minePayment() {
 	}
 	payment := w.External.NewPayment(w.Pin, outputs...)
 	for vout := range outputs {
-		outpoint := externaltest.GetOutpoint(payment, vout)
+		outpoint := bitcointest.GetOutpoint(payment, vout)
 		w.outpoints, w.ownerIndexes[outpoint] = append(w.outpoints, outpoint), ownerIndex
 	}
 	w.MineBlocks(1+w.random.IntN(7), payment)
 	w.Pin = w.External.MineCustomBlock(w.Pin, func(block *wire.MsgBlock) { block.Transactions[0].TxOut[0] = w.newDeposit(operatorIndex, 6_000_000) })
-	w.outpoints = append(w.outpoints, externaltest.GetOutpoint(w.Pin.Transactions[0], 0))
+	w.outpoints = append(w.outpoints, bitcointest.GetOutpoint(w.Pin.Transactions[0], 0))
 }
 
 func (w *workload) mineSpends() {
@@ -119,8 +119,8 @@ func (w *workload) mineSpends() {
 	for _, outpoint := range w.outpoints {
 		output, err := view.GetOutput(outpoint)
 		require.NoError(w.t, err)
-		if output.Status == external.StatusUnspent && !output.Coinbase && w.random.IntN(30) == 0 {
-			spends = append(spends, externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(1)))
+		if output.Status == bitcoin.StatusUnspent && !output.Coinbase && w.random.IntN(30) == 0 {
+			spends = append(spends, bitcointest.NewTransaction([]wire.OutPoint{outpoint}, bitcointest.NewOutput(1)))
 		}
 	}
 	w.MineBlocks(1, spends...)
@@ -129,7 +129,7 @@ func (w *workload) mineSpends() {
 // replaceBlocks mines all orphaned transactions again in one block, or none of them.
 func (w *workload) replaceBlocks() {
 	depth := 1 + w.random.IntN(15)
-	forkPoint := w.Pin.Ancestor(w.Pin.Ref.Height - external.Height(depth))
+	forkPoint := w.Pin.Ancestor(w.Pin.Ref.Height - bitcoin.Height(depth))
 	var orphaned []*wire.MsgTx
 	for _, block := range w.Pin.ListBlocksAbove(forkPoint.Ref.Height) {
 		orphaned = append(orphaned, block.Transactions[1:]...)
@@ -164,15 +164,15 @@ func (w *workload) callLendFunctions() {
 		outpoint := w.pickOutpoint()
 		claim := w.packClaim(w.ownerIndexes[outpoint], outpoint)
 		input := pickElement(w.random, claim, claim, claim,
-			lendBinding.PackClaimDeposit(w.pickAddress(), uint8(w.random.IntN(2)), external.ToDisplayOrder(outpoint.Hash), outpoint.Index),
+			lendBinding.PackClaimDeposit(w.pickAddress(), uint8(w.random.IntN(2)), bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index),
 			lendBinding.PackBorrow(w.pickAmount()),
 			lendBinding.PackBorrow(w.pickAmount()),
 			lendBinding.PackRepay(w.pickAddress(), w.pickAmount()),
 			lendBinding.PackCheckCollateral(w.pickAddress()),
 			lendBinding.PackAuditPositions([]common.Address{w.pickAddress(), w.pickAddress()}),
-			lendBinding.PackLiquidate(external.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
-			lendBinding.PackLiquidate(external.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
-			lendBinding.PackRequestRelease(external.NewOutputID(outpoint), pickElement(w.random, payeeScripts...)),
+			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
+			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
+			lendBinding.PackRequestRelease(bitcoin.NewOutputID(outpoint), pickElement(w.random, payeeScripts...)),
 			lendBinding.PackSetPrice(pickElement(w.random, common.Big0, math.MaxBig256, w.book.Price)),
 		)
 		if w.random.IntN(30) == 0 {

@@ -18,9 +18,9 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -81,14 +81,14 @@ func (n *network) newDeposit(accountIndex int, value int64) *wire.TxOut {
 }
 
 func (n *network) packClaim(accountIndex int, outpoint wire.OutPoint) []byte {
-	return lendBinding.PackClaimDeposit(n.Accounts[accountIndex].Address, 0, external.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	return lendBinding.PackClaimDeposit(n.Accounts[accountIndex].Address, 0, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
 }
 
 // runQueries asks for each outpoint and its txid, half of them in single calls, and returns the height.
 func (n *network) runQueries(accounts []common.Address, outpoints ...wire.OutPoint) uint64 {
 	var txids [][32]byte
 	for _, outpoint := range outpoints {
-		txids = append(txids, external.ToDisplayOrder(outpoint.Hash))
+		txids = append(txids, bitcoin.ToDisplayOrder(outpoint.Hash))
 	}
 	singleCount := uint32(len(outpoints) / 2)
 	n.ExecuteCalls(operatorIndex, &n.book.Probe, probeBinding.PackRunQueries(n.book.Lend, accounts, queryprobe.PackOutpoints(outpoints), singleCount, txids, singleCount))
@@ -113,11 +113,11 @@ func (n *network) convertBlock(height uint64) *record.Block {
 	return converted
 }
 
-func convertReference(block external.BlockRef) pinapi.ExternalBlock {
-	return pinapi.ExternalBlock{Height: uint32(block.Height), Hash: external.ToDisplayOrder(block.Hash)}
+func convertReference(block bitcoin.BlockRef) pinapi.ExternalBlock {
+	return pinapi.ExternalBlock{Height: uint32(block.Height), Hash: bitcoin.ToDisplayOrder(block.Hash)}
 }
 
-func (n *network) GetHeaders(_ context.Context, tipHash chainhash.Hash, fromHeight external.Height) ([]wire.BlockHeader, error) {
+func (n *network) GetHeaders(_ context.Context, tipHash chainhash.Hash, fromHeight bitcoin.Height) ([]wire.BlockHeader, error) {
 	tip := n.External.GetBlock(tipHash)
 	if tip == nil {
 		return nil, errkind.Unavailablef("block %s is unknown", tipHash)

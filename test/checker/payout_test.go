@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -34,8 +34,8 @@ func newCustody(t *testing.T) *custody {
 	const borrowerIndex, otherIndex, fee = 1, 2, 350
 	c, payeeScript := &custody{network: newNetwork(t), isAnchored: true}, lendtest.ListPayeeScripts()[0]
 	funding := c.External.NewPayment(c.Pin, c.newDeposit(borrowerIndex, depositValue), c.newDeposit(borrowerIndex, depositValue), c.newDeposit(otherIndex, depositValue))
-	released, seized := externaltest.GetOutpoint(funding, 0), externaltest.GetOutpoint(funding, 1)
-	c.credited = externaltest.GetOutpoint(funding, 2)
+	released, seized := bitcointest.GetOutpoint(funding, 0), bitcointest.GetOutpoint(funding, 1)
+	c.credited = bitcointest.GetOutpoint(funding, 2)
 	c.MineBlocks(lend.MinConfirmations, funding)
 	c.callLend(borrowerIndex, c.packClaim(borrowerIndex, released), c.packClaim(borrowerIndex, seized), c.packClaim(otherIndex, c.credited),
 		lendBinding.PackBorrow(lend.NewAmount(1000)))
@@ -45,15 +45,15 @@ func newCustody(t *testing.T) *custody {
 	orderPayout := func(outpoint wire.OutPoint, input []byte) {
 		payout, isPayout := loanmodel.ParsePayout(c.convertBlock(c.callLend(borrowerIndex, input)).Transactions[0].Logs[1])
 		require.True(t, isPayout)
-		payment := externaltest.NewTransaction([]wire.OutPoint{outpoint}, wire.NewTxOut(int64(payout.PayeeValue-fee), payeeScript))
+		payment := bitcointest.NewTransaction([]wire.OutPoint{outpoint}, wire.NewTxOut(int64(payout.PayeeValue-fee), payeeScript))
 		if payout.SurplusValue > 0 {
 			payment.AddTxOut(c.newDeposit(borrowerIndex, int64(payout.SurplusValue)))
 		}
 		c.payments = append(c.payments, payment)
 	}
-	orderPayout(released, lendBinding.PackRequestRelease(external.NewOutputID(released), payeeScript))
+	orderPayout(released, lendBinding.PackRequestRelease(bitcoin.NewOutputID(released), payeeScript))
 	c.setPrice(lend.NewAmount(1200))
-	orderPayout(seized, lendBinding.PackLiquidate(external.NewOutputID(seized), math.MaxBig256, payeeScript))
+	orderPayout(seized, lendBinding.PackLiquidate(bitcoin.NewOutputID(seized), math.MaxBig256, payeeScript))
 	return c
 }
 
@@ -72,12 +72,12 @@ func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
 	c := newCustody(t)
 	for _, input := range [][]byte{
 		lendBinding.PackListPayouts(common.Big1, common.Big32), lendBinding.PackGetPosition(c.Accounts[2].Address),
-		lendBinding.PackGetPayout(external.NewOutputID(c.payments[0].TxIn[0].PreviousOutPoint)), lendBinding.PackGetPayout(external.NewOutputID(c.credited)),
-		lendBinding.PackGetDeposit(external.NewOutputID(c.credited)), lendBinding.PackGetDeposit(common.Hash{1}),
+		lendBinding.PackGetPayout(bitcoin.NewOutputID(c.payments[0].TxIn[0].PreviousOutPoint)), lendBinding.PackGetPayout(bitcoin.NewOutputID(c.credited)),
+		lendBinding.PackGetDeposit(bitcoin.NewOutputID(c.credited)), lendBinding.PackGetDeposit(common.Hash{1}),
 	} {
 		c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(c.book.Lend, input)...))
 	}
-	input := contracts.NewIExternalChain().PackGetConfirmations(external.ToDisplayOrder(c.credited.Hash))
+	input := contracts.NewIExternalChain().PackGetConfirmations(bitcoin.ToDisplayOrder(c.credited.Hash))
 	c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(system.Address, input)...))
 	_, verdicts := c.checkHistory(t, c.buildHistory())
 	require.Empty(t, verdicts[check.QueryAnswers].Violations)
@@ -85,7 +85,7 @@ func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
 
 func TestPayoutOnce(t *testing.T) {
 	payAgain := func(c *custody) {
-		c.payments = append(c.payments, externaltest.NewTransaction([]wire.OutPoint{c.credited}, c.payments[0].TxOut...))
+		c.payments = append(c.payments, bitcointest.NewTransaction([]wire.OutPoint{c.credited}, c.payments[0].TxOut...))
 	}
 	for _, test := range []struct {
 		name, expected string
@@ -94,7 +94,7 @@ func TestPayoutOnce(t *testing.T) {
 		{"right payments", "", func(*custody) {}},
 		{"spend by a fault", "", func(c *custody) {
 			payAgain(c)
-			c.injectedSpends = []*record.InjectedSpend{{Txid: external.ToDisplayOrder(c.payments[2].TxHash())}}
+			c.injectedSpends = []*record.InjectedSpend{{Txid: bitcoin.ToDisplayOrder(c.payments[2].TxHash())}}
 		}},
 		{"second payment", "which has no payout", payAgain},
 		{"no payment", "was never paid", func(c *custody) { c.payments = c.payments[:1] }},

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
@@ -37,7 +37,7 @@ func runScript(t *testing.T) *script {
 	s := &script{network: newNetwork(t)}
 	forkPoint := s.Pin
 	payment := s.External.NewPayment(forkPoint, s.newDeposit(borrowerIndex, depositValue))
-	outpoint := externaltest.GetOutpoint(payment, 0)
+	outpoint := bitcointest.GetOutpoint(payment, 0)
 	claim := s.packClaim(borrowerIndex, outpoint)
 
 	s.MineBlocks(lend.MinConfirmations-1, payment)
@@ -87,13 +87,13 @@ func (s *script) addSplit() {
 }
 
 func (s *script) addRead(payment *wire.MsgTx) {
-	txid, pin := common.Hash(external.ToDisplayOrder(payment.TxHash())), s.history.Blocks[s.claim].Pin
+	txid, pin := common.Hash(bitcoin.ToDisplayOrder(payment.TxHash())), s.history.Blocks[s.claim].Pin
 	s.history.Reads = []*record.Read{{
 		Validator: 2, ScheduledAt: getPollTime(s.claim), AnsweredAt: getPollTime(s.claim), LocalHeight: s.claim, PinHash: pin.Hash,
 		Txids: []common.Hash{txid, {1}}, Confirmations: []uint32{lend.MinConfirmations, 0},
 		Outpoints: []pinapi.Outpoint{{Txid: txid}, {Txid: txid, Vout: 1}},
 		Outputs: []pinapi.Output{{
-			OutputID: common.Hash(external.NewOutputID(externaltest.GetOutpoint(payment, 0))), Status: pinapi.StatusUnspent, Value: depositValue,
+			OutputID: common.Hash(bitcoin.NewOutputID(bitcointest.GetOutpoint(payment, 0))), Status: pinapi.StatusUnspent, Value: depositValue,
 			ScriptHash: sha256.Sum256(payment.TxOut[0].PkScript), Height: pin.Height - lend.MinConfirmations + 1, Confirmations: lend.MinConfirmations,
 		}, {Status: pinapi.StatusAbsent}},
 	}}

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 )
@@ -27,7 +27,7 @@ type versionWorkload struct {
 	*network
 	random    *rand.Rand
 	deposit   wire.OutPoint
-	forkPoint *externaltest.Block
+	forkPoint *bitcointest.Block
 	// versions has the conflicting payments that spend each output.
 	versions map[wire.OutPoint][]*wire.MsgTx
 }
@@ -37,9 +37,9 @@ func runVersionWorkload(t *testing.T, seed uint64) *versionWorkload {
 	w := &versionWorkload{network: newNetwork(t), random: rand.New(rand.NewPCG(seed, 0)), versions: make(map[wire.OutPoint][]*wire.MsgTx)}
 	funding := w.External.NewPayment(w.Pin, w.newDeposit(ownerIndex, depositValue), w.newDeposit(operatorIndex, depositValue))
 	w.MineBlocks(lend.MinConfirmations, funding)
-	w.callLend(operatorIndex, w.packClaim(operatorIndex, externaltest.GetOutpoint(funding, 1)), lendBinding.PackBorrow(lend.NewAmount(10)))
+	w.callLend(operatorIndex, w.packClaim(operatorIndex, bitcointest.GetOutpoint(funding, 1)), lendBinding.PackBorrow(lend.NewAmount(10)))
 	w.ExecuteCalls(operatorIndex, &w.book.Token, tokenBinding.PackTransfer(w.Accounts[ownerIndex].Address, lend.NewAmount(10))) // for the interest
-	w.deposit, w.forkPoint = externaltest.GetOutpoint(funding, 0), w.Pin
+	w.deposit, w.forkPoint = bitcointest.GetOutpoint(funding, 0), w.Pin
 	w.ExecuteCalls(ownerIndex, &w.book.Token, tokenBinding.PackApprove(w.book.Lend, math.MaxBig256))
 	for index := range reorgCount {
 		payments, unspent := w.selectVersions(w.deposit)
@@ -59,14 +59,14 @@ func (w *versionWorkload) selectVersions(outpoint wire.OutPoint) (payments []*wi
 	}
 	payments = []*wire.MsgTx{pickElement(w.random, w.versions[outpoint]...)}
 	for vout := range payments[0].TxOut {
-		descendants, outpoints := w.selectVersions(externaltest.GetOutpoint(payments[0], vout))
+		descendants, outpoints := w.selectVersions(bitcointest.GetOutpoint(payments[0], vout))
 		payments, unspent = append(payments, descendants...), append(unspent, outpoints...)
 	}
 	return payments, unspent
 }
 
 func (w *versionWorkload) useOutput(outpoint wire.OutPoint) {
-	id, script := external.NewOutputID(outpoint), w.newDeposit(ownerIndex, 0).PkScript
+	id, script := bitcoin.NewOutputID(outpoint), w.newDeposit(ownerIndex, 0).PkScript
 	claim, release := w.packClaim(ownerIndex, outpoint), lendBinding.PackRequestRelease(id, script)
 	firstHeight := w.callLend(ownerIndex, pickElement(w.random, [][]byte{claim}, [][]byte{claim, claim}, [][]byte{release, claim}, [][]byte{claim, release})...)
 	if w.random.IntN(3) == 0 {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 // measureChange returns a window that starts with the submission of a change. Every transaction in it has a receipt.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 var (

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 const (

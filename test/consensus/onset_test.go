@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 var onsetCount = flag.Uint64("onsets", 1, "number of seeds of TestOnsetOfValidatorsChosenFromTheGenesis")

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 // pinFault describes f Byzantine validators, and a split with 30% of the validators on the minority branch.

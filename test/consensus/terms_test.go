@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/consensus/simplex/simulation"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/simulation"
 )
 
 // Terms often end here with a notarized block that is not finalized, which a Byzantine leader then tries to skip.

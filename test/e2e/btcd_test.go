@@ -21,11 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 const btcdBlockInterval = 300 * time.Millisecond
@@ -104,7 +104,7 @@ func (n *btcdNode) payAddresses(blockHash *chainhash.Hash, addresses ...string) 
 	block, err := n.GetBlock(blockHash)
 	require.NoError(n.t, err)
 	coinbase := block.Transactions[0]
-	payment := externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(coinbase, 0)})
+	payment := bitcointest.NewTransaction([]wire.OutPoint{bitcointest.GetOutpoint(coinbase, 0)})
 	payment.TxIn[0].Witness = wire.TxWitness{minerWitnessScript}
 	for _, address := range addresses {
 		script, err := lend.ParseExternalAddress(address, &chaincfg.RegressionNetParams)
@@ -166,7 +166,7 @@ func TestLendingCycleOnBtcd(t *testing.T) {
 	require.Contains(t, devnet.runCommand("verify"), "agrees with the external chain")
 	proofPath, releaseHash := filepath.Join(t.TempDir(), "release.proof"), transactionHashPattern.FindString(release)
 	verdict := devnet.runCommand("verify", "transaction", releaseHash, "--export", proofPath)
-	anchor, err := btcd.GetRawTransactionVerbose(new(external.FromDisplayOrder(parseOutpoint(t, outpointPattern.FindString(verdict)).Txid)))
+	anchor, err := btcd.GetRawTransactionVerbose(new(bitcoin.FromDisplayOrder(parseOutpoint(t, outpointPattern.FindString(verdict)).Txid)))
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, anchor.Confirmations, uint64(9))
 	require.NoError(t, devnet.stop(syscall.SIGTERM))

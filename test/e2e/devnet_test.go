@@ -14,7 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 var (

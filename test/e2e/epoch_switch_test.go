@@ -19,12 +19,12 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
 )
 
 // epochNetwork is a syncNetwork whose nodes join and leave the validator set. A node keeps its index in Validators.

@@ -18,8 +18,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
 )
 
 func TestUnmodifiedEthclient(t *testing.T) {

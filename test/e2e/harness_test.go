@@ -20,8 +20,8 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/corepool"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (

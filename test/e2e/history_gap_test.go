@@ -9,7 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )

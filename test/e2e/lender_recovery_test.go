@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // deployReleasedContract replaces the devnet's deployment with the contract of release 0.1.0.

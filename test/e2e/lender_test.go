@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const payeeAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
@@ -125,5 +125,5 @@ func TestVerifyRejectsASecondHistoryThatOldKeysAnchorLater(t *testing.T) {
 func parseOutpoint(t *testing.T, text string) pinapi.Outpoint {
 	outpoint, err := lend.ParseOutpoint(text)
 	require.NoError(t, err)
-	return pinapi.Outpoint{Txid: external.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}
+	return pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}
 }

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 var monitoringURLPattern = regexp.MustCompile(`url=(http://\S+)`)

@@ -8,15 +8,15 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 )
 
 func TestGenesisDownloadsEachHeaderOnceOverASlowLink(t *testing.T) {
 	// The download takes 13 s, in which the peer is polled twice.
 	const headerCount, bitsPerSecond = 20_000, 1_000_000
 	t.Parallel()
-	chain, link := externaltest.NewChain(0), peerstest.NewLink(bitsPerSecond)
+	chain, link := bitcointest.NewChain(0), peerstest.NewLink(bitsPerSecond)
 	peer := link.StartLoopbackPeer(t, chain, chain.MineEmptyBlocks(chain.Genesis, headerCount))
 	runProgram(t, "pinchain", initializeOperator(t, "alice", peer.Address()).listGenesisArguments("--external-peer", peer.Address())...)
 	require.InDelta(t, headerCount, link.CountBytes()/(wire.MaxBlockHeaderPayload+1), wire.MaxBlockHeadersPerMsg-1)
@@ -24,7 +24,7 @@ func TestGenesisDownloadsEachHeaderOnceOverASlowLink(t *testing.T) {
 
 func TestFirstSyncNamesAPrunedPeerAndStaysConnected(t *testing.T) {
 	runInParallel(t)
-	chain := externaltest.NewChain(0)
+	chain := bitcointest.NewChain(0)
 	peer := peerstest.StartPeer(t, chain, chain.MineEmptyBlocks(chain.Genesis, 2*wire.NodeNetworkLimitedBlockThreshold))
 	peer.SetBehavior(peerstest.Behavior{IsPruned: true})
 	o := initializeOperator(t, "alice", peer.Address())

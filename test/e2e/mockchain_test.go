@@ -11,31 +11,31 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
 )
 
 // mockChain is an external chain behind one loopback peer, on which the test decides what is mined.
 type mockChain struct {
-	*externaltest.Chain
+	*bitcointest.Chain
 	t    *testing.T
 	peer *peerstest.Peer
-	tip  *externaltest.Block
+	tip  *bitcointest.Block
 	// validators must see each block before the next is mined.
 	validators []*client.Client
 	// unmined has the transactions that the peer has received, including replaced ones.
 	unmined []*wire.MsgTx
 }
 
-func startMockChain(t *testing.T, chain *externaltest.Chain, tip *externaltest.Block) *mockChain {
+func startMockChain(t *testing.T, chain *bitcointest.Chain, tip *bitcointest.Block) *mockChain {
 	return &mockChain{Chain: chain, t: t, peer: peerstest.StartPeer(t, chain, tip), tip: tip}
 }
 
 // startRegtestChain starts a chain whose first coinbases are mature.
 func startRegtestChain(t *testing.T) *mockChain {
-	chain := externaltest.NewChain(0)
+	chain := bitcointest.NewChain(0)
 	return startMockChain(t, chain, chain.MineEmptyBlocks(chain.Genesis, 110))
 }
 
@@ -82,7 +82,7 @@ func (c *mockChain) mineAnchors() (fees []int64) {
 		outpoint := anchor.TxIn[0].PreviousOutPoint
 		input, err := view.GetOutput(outpoint)
 		require.NoError(c.t, err)
-		if input.Status == external.StatusUnspent && !isSpent[outpoint] {
+		if input.Status == bitcoin.StatusUnspent && !isSpent[outpoint] {
 			isSpent[outpoint], selected, fees = true, append(selected, anchor), append(fees, int64(input.Value)-getChange(anchor))
 		}
 	}

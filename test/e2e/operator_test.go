@@ -17,10 +17,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
+	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 // operator runs one validator in a directory of its own, as on a machine of its own.
@@ -32,10 +32,10 @@ type operator struct {
 }
 
 func initializeOperator(t *testing.T, name, externalPeers string, flags ...string) *operator {
-	return initializeOperatorOn(t, external.Regtest, name, externalPeers, flags...)
+	return initializeOperatorOn(t, bitcoin.Regtest, name, externalPeers, flags...)
 }
 
-func initializeOperatorOn(t *testing.T, network external.Network, name, externalPeers string, flags ...string) *operator {
+func initializeOperatorOn(t *testing.T, network bitcoin.Network, name, externalPeers string, flags ...string) *operator {
 	addresses, err := process.ReserveAddresses(3)
 	require.NoError(t, err)
 	directory := t.TempDir()

@@ -14,8 +14,8 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 func TestUnpinnedForkIsPrunedAndOrphanedPinStillReplaysAndAnswers(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 // startPreminedChain serves a private branch from the genesis block of a public network, with valid proof of work.
@@ -26,7 +26,7 @@ import (
 func startPreminedChain(t *testing.T, params *chaincfg.Params) *mockChain {
 	content, err := os.ReadFile(filepath.Join("testdata", params.Name+"-work.txt"))
 	require.NoError(t, err)
-	chain := externaltest.NewChainWithParams(params, 0)
+	chain := bitcointest.NewChainWithParams(params, 0)
 	tip := chain.Genesis
 	for line := range strings.Lines(string(content)) {
 		tip = chain.MineCustomBlock(tip, func(block *wire.MsgBlock) {
@@ -56,7 +56,7 @@ func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.SigNetParams)
 	chain.mineBlock()
-	o := initializeOperatorOn(t, external.Signet, "alice", chain.peer.Address())
+	o := initializeOperatorOn(t, bitcoin.Signet, "alice", chain.peer.Address())
 	require.Regexp(t, "^tb1q", o.anchorAddress)
 	runProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...)
 	o.startNode()
@@ -74,7 +74,7 @@ func TestNetworkOnTestnet4AnswersAtItsPinAndNamesAStalePeer(t *testing.T) {
 	const stalePeer = "it is still syncing: its headers end at height 4, on 2024-05-03"
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.TestNet4Params)
-	o := initializeOperatorOn(t, external.Testnet4, "alice", chain.peer.Address())
+	o := initializeOperatorOn(t, bitcoin.Testnet4, "alice", chain.peer.Address())
 	require.Contains(t, runFailingProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...), stalePeer)
 	runProgram(t, "pinchain", o.listGenesisArguments("--pin-height", "0", "--pin-hash", chain.Genesis.Ref.Hash.String(), "--pin-work", "100010001")...)
 	o.startNode()
@@ -83,7 +83,7 @@ func TestNetworkOnTestnet4AnswersAtItsPinAndNamesAStalePeer(t *testing.T) {
 	waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.Pin.Height == 1 })
 	var coinbases []pinapi.Outpoint
 	for _, block := range chain.tip.ListBlocksAbove(0) {
-		coinbases = append(coinbases, pinapi.Outpoint{Txid: external.ToDisplayOrder(block.Transactions[0].TxHash())})
+		coinbases = append(coinbases, pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(block.Transactions[0].TxHash())})
 	}
 	answer, err := node.GetOutputs(t.Context(), coinbases, pinapi.AtLatest())
 	require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/netchange"
+	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 

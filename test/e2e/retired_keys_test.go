@@ -18,12 +18,12 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // rotateKeys has each of the first operatorCount validators replace its key, in one change.

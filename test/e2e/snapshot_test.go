@@ -21,15 +21,15 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/replay"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 // missedBlockCount exceeds the distance between two snapshots.

@@ -23,7 +23,7 @@ const (
 	fullRate           = 500
 	fullScaleCoreCount = 32
 	ratePerCore        = 15
-	// coresPerValidator includes a share of the generator and the simulator at fullRate. See journal/test-time.md.
+	// coresPerValidator includes a share of the generator and the simulator at fullRate. See journal/measurements/test-time.md.
 	coresPerValidator = 1.5
 )
 

@@ -23,7 +23,7 @@ type binding struct {
 
 const (
 	defaultOptimizerRuns = 2000
-	// lendOptimizerRuns keeps Dolmen Lend within the code size limit. See journal/dolmen-lend.md.
+	// lendOptimizerRuns keeps Dolmen Lend within the code size limit. See journal/decisions/dolmen-lend.md.
 	lendOptimizerRuns = 200
 )
 

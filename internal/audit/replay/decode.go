@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 const (
@@ -101,7 +101,7 @@ func unpackOutput(packed [][32]byte, index int) fields {
 	summary := packed[2*index]
 	return fields{
 		"coinbase":      summary[10] == 1,
-		"status":        external.Status(summary[11]).String(),
+		"status":        bitcoin.Status(summary[11]).String(),
 		"spentHeight":   binary.BigEndian.Uint32(summary[12:]),
 		"confirmations": binary.BigEndian.Uint32(summary[16:]),
 		"height":        binary.BigEndian.Uint32(summary[20:]),
@@ -128,7 +128,7 @@ func formatValue(value any) any {
 	case *big.Int:
 		return (*hexutil.Big)(value)
 	case uint8: // Status is the only uint8 that is formatted.
-		return external.Status(value).String()
+		return bitcoin.Status(value).String()
 	}
 	tuple := reflect.ValueOf(value)
 	if tuple.Kind() != reflect.Struct {

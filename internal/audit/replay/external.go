@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -58,7 +58,7 @@ func (c *externalChain) verifyPin(ctx context.Context, parent protocol.PayloadHe
 }
 
 // indexPin returns once the view at target is available.
-func (c *externalChain) indexPin(ctx context.Context, target external.BlockRef) error {
+func (c *externalChain) indexPin(ctx context.Context, target bitcoin.BlockRef) error {
 	group, ctx := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	group.Go(func() error { return c.monitorIndexing(target, finished) })
@@ -75,7 +75,7 @@ func (c *externalChain) indexPin(ctx context.Context, target external.BlockRef) 
 
 // monitorIndexing returns nil when finished is closed, or an error if the index has waited
 // Config.FetchTimeout for one body.
-func (c *externalChain) monitorIndexing(target external.BlockRef, finished <-chan struct{}) error {
+func (c *externalChain) monitorIndexing(target bitcoin.BlockRef, finished <-chan struct{}) error {
 	needed, neededSince := c.findNextBlock(target), time.Now()
 	for {
 		select {
@@ -99,7 +99,7 @@ func (c *externalChain) monitorIndexing(target external.BlockRef, finished <-cha
 }
 
 // findNextBlock returns the lowest block on the chain of target that is not indexed, or else target.
-func (c *externalChain) findNextBlock(target external.BlockRef) external.BlockRef {
+func (c *externalChain) findNextBlock(target bitcoin.BlockRef) bitcoin.BlockRef {
 	header := c.Headers().Get(target.Hash)
 	if header == nil {
 		return target

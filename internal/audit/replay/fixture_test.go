@@ -15,14 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/blockstore"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -45,17 +45,17 @@ type fixture struct {
 	t                     *testing.T
 	config                Config
 	payment               *wire.MsgTx
-	orphaned, replacement *externaltest.Block
+	orphaned, replacement *bitcointest.Block
 
 	payloads     []*protocol.SealedPayload
 	blocks       []*execution.Block
 	certificates []protocol.CertifiedCheckpoint
-	bodies       map[*externaltest.Block]*wire.MsgBlock
+	bodies       map[*bitcointest.Block]*wire.MsgBlock
 }
 
 func newFixture(t *testing.T) *fixture {
 	directory := t.TempDir()
-	f := &fixture{Harness: executiontest.NewHarness(t), t: t, bodies: make(map[*externaltest.Block]*wire.MsgBlock)}
+	f := &fixture{Harness: executiontest.NewHarness(t), t: t, bodies: make(map[*bitcointest.Block]*wire.MsgBlock)}
 	f.config = Config{ScratchDirectory: t.TempDir(), FetchTimeout: 100 * time.Millisecond, Logger: discardLogger, Node: node.Config{
 		GenesisFile: filepath.Join(directory, "genesis.json"), Consensus: node.DefaultConfig().Consensus,
 		DataDirectory: filepath.Join(directory, "data"), DerivedDirectory: filepath.Join(directory, "derived"),
@@ -65,15 +65,15 @@ func newFixture(t *testing.T) *fixture {
 	f.Reopen()
 
 	base := f.External.MineEmptyBlocks(f.External.Genesis, 101)
-	f.payment = f.External.NewPayment(base, externaltest.NewOutput(paymentValue))
+	f.payment = f.External.NewPayment(base, bitcointest.NewOutput(paymentValue))
 	f.orphaned, f.replacement = f.External.MineBlock(base, f.payment), f.External.MineEmptyBlocks(base, 2)
 	return f
 }
 
-func (f *fixture) getPaymentTxid() [32]byte { return external.ToDisplayOrder(f.payment.TxHash()) }
+func (f *fixture) getPaymentTxid() [32]byte { return bitcoin.ToDisplayOrder(f.payment.TxHash()) }
 
 // appendBlock executes and certifies a block with one transaction for each precompile input.
-func (f *fixture) appendBlock(pin *externaltest.Block, inputs ...[]byte) {
+func (f *fixture) appendBlock(pin *bitcointest.Block, inputs ...[]byte) {
 	parent := f.GetHeadPayload()
 	payload := f.NewPayload(parent, pin)
 	for _, input := range inputs {
@@ -131,14 +131,14 @@ func (f *fixture) writeNode() {
 // inflatingViews models a faulty index: GetOutput reports one satoshi too many.
 type inflatingViews struct{ execution.Views }
 
-type inflatingView struct{ external.View }
+type inflatingView struct{ bitcoin.View }
 
-func (v inflatingViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+func (v inflatingViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	view, err := v.Views.WaitView(ctx, pinHash)
 	return inflatingView{view}, err
 }
 
-func (v inflatingView) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
+func (v inflatingView) GetOutput(outpoint wire.OutPoint) (bitcoin.Output, error) {
 	output, err := v.View.GetOutput(outpoint)
 	output.Value++
 	return output, err

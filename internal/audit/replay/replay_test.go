@@ -15,7 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -129,8 +129,8 @@ func TestReplayDoesNotDeleteADamagedBody(t *testing.T) {
 
 func TestTraceListsEveryQueryOfTheRangeWithItsAnswer(t *testing.T) {
 	f := newFixture(t)
-	txid, outputID := f.getPaymentTxid(), external.NewOutputID(wire.OutPoint{Hash: f.payment.TxHash()})
-	pinHash, unknown := external.ToDisplayOrder(f.orphaned.Ref.Hash), [32]byte{1}
+	txid, outputID := f.getPaymentTxid(), bitcoin.NewOutputID(wire.OutPoint{Hash: f.payment.TxHash()})
+	pinHash, unknown := bitcoin.ToDisplayOrder(f.orphaned.Ref.Hash), [32]byte{1}
 	f.appendBlock(f.orphaned, binding.PackGetPin())
 	f.appendBlock(nil,
 		binding.PackGetOutput(txid, 0),

@@ -14,7 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -170,7 +170,7 @@ func (v *Verifier) ExtendHashLog(ctx context.Context, log HashLog, source Header
 
 // IsHashLogObsolete reports whether log has neither the last accepted anchor that is depthBlocks external blocks deep,
 // nor a later one. It can then link no anchors unless a reorg is deeper. It is false until an anchor has that depth.
-func (v *Verifier) IsHashLogObsolete(log HashLog, depthBlocks external.Height) bool {
+func (v *Verifier) IsHashLogObsolete(log HashLog, depthBlocks bitcoin.Height) bool {
 	r := log.readRange()
 	for _, accepted := range slices.Backward(v.Accepted) {
 		if r.containsBlock(accepted.Checkpoint) {

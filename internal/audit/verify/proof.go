@@ -9,10 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/superfinality"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -20,13 +20,13 @@ import (
 type Prover struct {
 	*Verifier
 	Tip   *headertree.Node
-	chain *follower.Follower
+	chain *chainreader.Reader
 }
 
 // ScanAnchors collects the anchors from the genesis pin to the tip of chain. It resolves none.
-func ScanAnchors(ctx context.Context, network *protocol.Network, chain *follower.Follower) (*Prover, error) {
+func ScanAnchors(ctx context.Context, network *protocol.Network, chain *chainreader.Reader) (*Prover, error) {
 	verifier := New(network)
-	tip, err := chain.Scan(ctx, new(follower.NewCursor(network.External.Pin())), verifier)
+	tip, err := chain.Scan(ctx, new(chainreader.NewCursor(network.External.Pin())), verifier)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +69,7 @@ func (p *Prover) addAnchor(ctx context.Context, proof *superfinality.Proof, cove
 	proof.AnchorTransaction, proof.AnchorVout = encoding.Bytes(), covering.Outpoint.Index
 	proof.AnchorHeight, proof.AnchorIndex = uint32(covering.ExternalHeight), uint32(index)
 	proof.AnchorBranch = merkle.BuildBranch(transactions, proof.AnchorIndex)
-	last := p.Tip.Ancestor(covering.ExternalHeight + external.Height(p.network.External.SuperfinalDepth()) - 1)
+	last := p.Tip.Ancestor(covering.ExternalHeight + bitcoin.Height(p.network.External.SuperfinalDepth()) - 1)
 	for last != p.Tip && last.Ref().Work.Cmp(p.network.External.Pin().Work) < 0 { // A reorg can put an anchor below the genesis pin.
 		last = p.Tip.Ancestor(last.Height() + 1)
 	}

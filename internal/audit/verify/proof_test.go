@@ -12,8 +12,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/client/superfinality"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof/prooftest"
 )
@@ -49,9 +49,9 @@ func TestProofVerifiesOffline(t *testing.T) {
 }
 
 func TestProofNeedsOnlyTheWorkOfAnOrphanedGenesisPin(t *testing.T) {
-	for pinHeight, hasEnoughWork := range map[external.Height]bool{11: true, 12: false} {
+	for pinHeight, hasEnoughWork := range map[bitcoin.Height]bool{11: true, 12: false} {
 		f := newFixture(t)
-		orphaned := external.BlockRef{Hash: [32]byte{1}, Height: pinHeight, Work: big.NewInt(2 * int64(pinHeight+1))}
+		orphaned := bitcoin.BlockRef{Hash: [32]byte{1}, Height: pinHeight, Work: big.NewInt(2 * int64(pinHeight+1))}
 		f.Fixture = anchortest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.External.SetPin(orphaned) })
 		f.MineEmptyBlocks(1)
 		proof, _, verifier := f.buildProof(0)

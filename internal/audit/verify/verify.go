@@ -23,7 +23,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
@@ -38,7 +38,7 @@ type Anchor struct {
 	protocol.Checkpoint
 	Epoch          quorum.Epoch
 	Outpoint       wire.OutPoint
-	ExternalHeight external.Height
+	ExternalHeight bitcoin.Height
 	// Unverified is the certificate of a pending anchor whose epoch is not known yet. Otherwise it is nil.
 	Unverified *quorum.Certificate
 }
@@ -57,7 +57,7 @@ func (a Anchor) String() string {
 
 // State is the part of a Verifier that can be stored. Its lists are in the order of the external chain.
 type State struct {
-	TipHeight external.Height
+	TipHeight bitcoin.Height
 	// Accepted holds the anchors that raised the superfinal height.
 	Accepted []Anchor
 	// Conflicts holds the anchors that lost to an earlier one.
@@ -68,7 +68,7 @@ type State struct {
 	EpochEnds []AnchoredEnd
 }
 
-// Verifier is a follower.Scanner that collects and resolves anchors. It is not safe for concurrent use.
+// Verifier is a chainreader.Scanner that collects and resolves anchors. It is not safe for concurrent use.
 type Verifier struct {
 	*State
 	// TrustedBlock, unless zero, is a block that the operator knows to be in the true history. No anchor
@@ -106,8 +106,8 @@ func Resume(network *protocol.Network, state *State) (*Verifier, error) {
 	return v, nil
 }
 
-// ConnectBlock implements follower.Scanner. Each output with the network's tag costs one pairing.
-func (v *Verifier) ConnectBlock(height external.Height, block *btcutil.Block) {
+// ConnectBlock implements chainreader.Scanner. Each output with the network's tag costs one pairing.
+func (v *Verifier) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	v.TipHeight = height
 	firstIndex := len(v.Pending)
 	for _, transaction := range block.Transactions() {
@@ -123,8 +123,8 @@ func (v *Verifier) ConnectBlock(height external.Height, block *btcutil.Block) {
 	v.checkCertificates(firstIndex)
 }
 
-// DisconnectBlocks implements follower.Scanner.
-func (v *Verifier) DisconnectBlocks(forkHeight external.Height) {
+// DisconnectBlocks implements chainreader.Scanner.
+func (v *Verifier) DisconnectBlocks(forkHeight bitcoin.Height) {
 	v.TipHeight = forkHeight
 	for _, anchors := range []*[]Anchor{&v.Accepted, &v.Conflicts, &v.Pending} {
 		*anchors = slices.DeleteFunc(*anchors, func(a Anchor) bool { return a.ExternalHeight > forkHeight })
@@ -215,7 +215,7 @@ func (v *Verifier) areLinked(ctx context.Context, source HeaderSource, lower pro
 
 // PruneAnchors keeps only the last accepted anchor in each past interval of intervalBlocks external
 // blocks, except in the last two intervals. Every block stays superfinal, but takes more headers to check.
-func (v *Verifier) PruneAnchors(intervalBlocks external.Height) {
+func (v *Verifier) PruneAnchors(intervalBlocks bitcoin.Height) {
 	kept := v.Accepted[:0]
 	for index, a := range v.Accepted {
 		interval := a.ExternalHeight / intervalBlocks

@@ -13,9 +13,9 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/follower/followertest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -77,7 +77,7 @@ func (f *fixture) anchorBlocks(blocks ...protocol.Checkpoint) {
 // scanDeepAnchors makes the last anchor deep, and scans the chain.
 func (f *fixture) scanDeepAnchors() *verify.Prover {
 	f.MineEmptyBlocks(8)
-	prover, err := verify.ScanAnchors(f.t.Context(), f.Network, followertest.StartFollower(f.t, f.External, f.Tip).Follower)
+	prover, err := verify.ScanAnchors(f.t.Context(), f.Network, readertest.StartReader(f.t, f.External, f.Tip).Reader)
 	require.NoError(f.t, err)
 	return prover
 }
@@ -160,8 +160,8 @@ func TestUncertifiedDuplicateAndStaleAnchorsHaveNoEffect(t *testing.T) {
 
 func TestAnchorCountsOnlyWhileItIsDeep(t *testing.T) {
 	f, honest := newFixture(t), newHistory(10)
-	chain := followertest.StartFollower(t, f.External, f.Tip)
-	verifier, cursor := verify.New(f.Network), follower.NewCursor(f.Tip.Ref)
+	chain := readertest.StartReader(t, f.External, f.Tip)
+	verifier, cursor := verify.New(f.Network), chainreader.NewCursor(f.Tip.Ref)
 	checkBlock := func() error {
 		chain.SetTip(f.Tip)
 		_, err := chain.Scan(t.Context(), &cursor, verifier)

@@ -11,9 +11,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 )
 
 // A credit, and every payout of it, names a txid. So once an output of a payment is credited, a reorg of that payment
@@ -21,7 +21,7 @@ import (
 
 // creditedOutput is an output that the contract has credited.
 type creditedOutput struct {
-	ID    external.OutputID
+	ID    bitcoin.OutputID
 	Value uint64
 }
 
@@ -45,7 +45,7 @@ func appendCreditableOutputs(outpoints []wire.OutPoint, payment *wire.MsgTx) []w
 }
 
 // recordCreditableOutputs takes a signed or mined payment that spends id.
-func (s *state) recordCreditableOutputs(id external.OutputID, payment *wire.MsgTx) {
+func (s *state) recordCreditableOutputs(id bitcoin.OutputID, payment *wire.MsgTx) {
 	if outpoints := appendCreditableOutputs(s.CreditableOutputs[id], payment); outpoints != nil {
 		s.CreditableOutputs[id] = outpoints
 	}
@@ -149,7 +149,7 @@ func (c *custodian) findCreditedPayment(ctx context.Context, s session, terms pa
 	}
 	// No list has an evicted deposit, and the script of an unregistered payee does not tell its account.
 	for _, outpoint := range c.listCreditableOutputs(terms) {
-		if slices.ContainsFunc(credits, func(credit creditedOutput) bool { return credit.ID == external.NewOutputID(outpoint) }) {
+		if slices.ContainsFunc(credits, func(credit creditedOutput) bool { return credit.ID == bitcoin.NewOutputID(outpoint) }) {
 			continue // A second match would double the search for each generation of payments.
 		}
 		deposit, err := s.lend.NewVerifiedReader().GetDeposit(ctx, outpoint)
@@ -216,7 +216,7 @@ func (c *custodian) matchCredits(ctx context.Context, s session, terms paymentTe
 }
 
 // hasCreditedPayment reports whether findCreditedPayment finds a payment for the payout of id, or of its last successor.
-func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id external.OutputID) (bool, error) {
+func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id bitcoin.OutputID) (bool, error) {
 	index := slices.IndexFunc(c.state.Payouts, func(p *payout) bool { return p.OutputID == id })
 	if index < 0 {
 		return false, nil
@@ -227,8 +227,8 @@ func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id extern
 			return false, err
 		}
 	}
-	if p.MigrationFee > 0 && external.NewOutputID(lend.GetOutpoint(p.recordedView.Deposit)) == id {
-		return c.hasCreditedPayment(ctx, s, external.NewOutputID(lend.GetSuccessor(*p.recordedView)))
+	if p.MigrationFee > 0 && bitcoin.NewOutputID(lend.GetOutpoint(p.recordedView.Deposit)) == id {
+		return c.hasCreditedPayment(ctx, s, bitcoin.NewOutputID(lend.GetSuccessor(*p.recordedView)))
 	}
 	var outputs []*wire.TxOut
 	// The attempt of p reports an error of completeTerms.
@@ -300,7 +300,7 @@ func (t paymentTerms) rebuildOutputs(ctx context.Context, credit creditedOutput,
 		outputs, _ := t.buildOutputs(minFee, targetFee)
 		txid := lend.BuildPayment(t.outpoint, outputs...).TxHash()
 		for vout := range outputs {
-			if external.NewOutputID(wire.OutPoint{Hash: txid, Index: uint32(vout)}) == credit.ID {
+			if bitcoin.NewOutputID(wire.OutPoint{Hash: txid, Index: uint32(vout)}) == credit.ID {
 				return outputs
 			}
 		}

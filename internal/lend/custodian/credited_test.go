@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 // replacePayment returns the second payment of the only open payout, which has twice the first fee.
@@ -27,7 +27,7 @@ func (f *fixture) replacePayment() *wire.MsgTx {
 func TestCreditedSurplusKeepsItsTxidAfterAReorg(t *testing.T) {
 	t.Parallel()
 	releaseSurplus := func(f *fixture, surplus wire.OutPoint) {
-		f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), external.NewOutputID(surplus), payeeScript))
+		f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), bitcoin.NewOutputID(surplus), payeeScript))
 	}
 	for name, useSurplus := range map[string]func(*fixture, wire.OutPoint){
 		"in the position":    func(*fixture, wire.OutPoint) {},
@@ -42,8 +42,8 @@ func TestCreditedSurplusKeepsItsTxidAfterAReorg(t *testing.T) {
 			fork := f.Pin
 			f.MineBlocks(lend.MinConfirmations, payment)
 			f.runRounds()
-			f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
-			useSurplus(f, externaltest.GetOutpoint(payment, 1))
+			f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(payment, 1))
+			useSurplus(f, bitcointest.GetOutpoint(payment, 1))
 			f.reorganizeChain(fork)
 			if name == "superfinal release" {
 				f.AnchorHead()
@@ -69,12 +69,12 @@ func TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			_, outpoint := f.creditDeposit()
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
 			f.AnchorHead()
 			payment := f.replacePayment()
 			fork := f.Pin
 			f.MineBlocks(lend.MinConfirmations, payment) // The custodian never scans this branch.
-			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, bitcointest.GetOutpoint(payment, 0)))
 			f.reorganizeChain(fork)
 			f.reorganizeChain(f.Pin.Ancestor(f.Pin.Ref.Height - 1))
 			if test.isRegistered {
@@ -114,7 +114,7 @@ func TestEveryPaymentIsRebuiltFromEachOfItsOutputs(t *testing.T) {
 					continue
 				}
 				for vout, output := range payment.TxOut {
-					credit := creditedOutput{external.NewOutputID(externaltest.GetOutpoint(payment, vout)), uint64(output.Value)}
+					credit := creditedOutput{bitcoin.NewOutputID(bitcointest.GetOutpoint(payment, vout)), uint64(output.Value)}
 					require.Equal(t, payment.TxOut, terms.rebuildOutputs(t.Context(), credit, 4000), "payee %d, surplus %d, index %d", payeeValue, surplusValue, index)
 				}
 			}
@@ -126,7 +126,7 @@ func TestCreditSelectsNoPaymentOutsideTheTerms(t *testing.T) {
 	const maxFee = 2000
 	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}}
 	for _, output := range []*wire.TxOut{wire.NewTxOut(coin-maxFee-1, payeeScript), wire.NewTxOut(coin-1, payeeScript), wire.NewTxOut(coin-firstFee, attackerScript)} {
-		id := external.NewOutputID(wire.OutPoint{Hash: lend.BuildPayment(terms.outpoint, output).TxHash()})
+		id := bitcoin.NewOutputID(wire.OutPoint{Hash: lend.BuildPayment(terms.outpoint, output).TxHash()})
 		require.Nil(t, terms.rebuildOutputs(t.Context(), creditedOutput{id, uint64(output.Value)}, maxFee))
 	}
 }
@@ -138,10 +138,10 @@ func TestPaymentWaitsUntilTheMigrationOfItsInputIsSent(t *testing.T) {
 	approvalErr := errors.New("not approved")
 	f.config.Signers = append(f.config.Signers, newApprovingSigner(f.config.Key, func(wire.OutPoint) error { return approvalErr }))
 	f.restartWithState()
-	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), firstFee))
-	view, err := f.operator.GetPayout(t.Context(), external.NewOutputID(outpoint))
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), firstFee))
+	view, err := f.operator.GetPayout(t.Context(), bitcoin.NewOutputID(outpoint))
 	require.NoError(t, err)
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(lend.GetSuccessor(view)), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(lend.GetSuccessor(view)), payeeScript))
 	f.AnchorHead()
 	for attempt := range 3 {
 		require.Empty(t, f.runRounds())
@@ -176,7 +176,7 @@ func TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment(t *testing.T) {
 	f.MineBlocks(lend.MinConfirmations, replacement)
 	f.runRounds()
 	expectedCount := f.countCredits()
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(replacement, 1)), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(bitcointest.GetOutpoint(replacement, 1)), payeeScript))
 
 	f.MineBranch(fork, lend.MinConfirmations+1, replaced)
 	f.runRounds()
@@ -184,14 +184,14 @@ func TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment(t *testing.T) {
 	f.AnchorHead()
 	payments := f.runRounds()
 	require.Len(t, payments, 1)
-	require.Equal(t, lend.BuildPayment(externaltest.GetOutpoint(replaced, 1), wire.NewTxOut(0.15*coin-firstFee, payeeScript)).TxHash(), payments[0].TxHash())
+	require.Equal(t, lend.BuildPayment(bitcointest.GetOutpoint(replaced, 1), wire.NewTxOut(0.15*coin-firstFee, payeeScript)).TxHash(), payments[0].TxHash())
 }
 
 func TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState(t *testing.T) {
 	f := newFixture(t)
 	for range 2 {
 		_, outpoint := f.creditDeposit()
-		f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
 	}
 	f.AnchorHead()
 	fork := f.Pin
@@ -202,7 +202,7 @@ func TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState(t *test
 		payments := f.runRounds()
 		f.MineBlocks(lend.MinConfirmations, payments...)
 		for _, payment := range payments {
-			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+			f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, bitcointest.GetOutpoint(payment, 0)))
 		}
 		require.Equal(t, 4, f.countCredits())
 		position, err := f.operator.GetPosition(t.Context(), f.operator.Address())
@@ -218,7 +218,7 @@ func TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			_, outpoint := f.creditDeposit()
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), f.scheme.BuildOutputScript(f.operator.Address())))
 			f.AnchorHead()
 			replaced := f.runRounds()[0]
 			f.MineBlocks(resendBlocks)
@@ -226,7 +226,7 @@ func TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne(t *testing.T) {
 			for _, payment := range []*wire.MsgTx{replaced, credited} {
 				fork := f.Pin
 				f.MineBlocks(lend.MinConfirmations, payment)
-				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, externaltest.GetOutpoint(payment, 0)))
+				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, bitcointest.GetOutpoint(payment, 0)))
 				f.reorganizeChain(fork)
 			}
 			if f.restartCustodian(); losesState {
@@ -244,20 +244,20 @@ func TestVersionWhoseDescendantHasTheCreditIsSentAgain(t *testing.T) {
 			f := newFixture(t)
 			_, outpoint := f.creditDeposit()
 			script := f.scheme.BuildOutputScript(f.borrower.Address())
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), script))
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), script))
 			f.AnchorHead()
 			fork := f.Pin
-			versions := []*wire.MsgTx{f.RegisterPayment(f.operator, external.NewOutputID(outpoint), firstFee), f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 2*firstFee)}
+			versions := []*wire.MsgTx{f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), firstFee), f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), 2*firstFee)}
 			creditLastPayment := func(payments ...*wire.MsgTx) {
 				f.reorganizeChain(fork)
 				f.MineBlocks(lend.MinConfirmations, payments...)
-				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(payments[len(payments)-1], 0)))
+				f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.borrower.Address(), 0, bitcointest.GetOutpoint(payments[len(payments)-1], 0)))
 			}
 			creditLastPayment(versions[0])
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(versions[0], 0)), script))
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(bitcointest.GetOutpoint(versions[0], 0)), script))
 			creditLastPayment(versions[1])
 			for _, version := range []*wire.MsgTx{versions[1-lastIndex], versions[lastIndex]} {
-				creditLastPayment(version, f.RegisterPayment(f.operator, external.NewOutputID(externaltest.GetOutpoint(version, 0)), firstFee))
+				creditLastPayment(version, f.RegisterPayment(f.operator, bitcoin.NewOutputID(bitcointest.GetOutpoint(version, 0)), firstFee))
 			}
 			f.reorganizeChain(fork)
 			f.AnchorHead()
@@ -275,15 +275,15 @@ func TestReturnedVersionIsClaimedAlthoughTheScanMissedTheReorgs(t *testing.T) {
 	missed, fork := f.runRounds()[0], f.Pin
 	f.MineBlocks(lend.MinConfirmations, scanned)
 	f.runRounds()
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(scanned, 1))
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(scanned, 1))
 
 	scannedTip := f.Pin
 	f.reorganizeChain(fork)
 	f.MineBlocks(lend.MinConfirmations, missed)
-	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(missed, 1)))
-	f.requireState(lend.DepositEvicted, externaltest.GetOutpoint(scanned, 1))
+	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, bitcointest.GetOutpoint(missed, 1)))
+	f.requireState(lend.DepositEvicted, bitcointest.GetOutpoint(scanned, 1))
 	f.reorganizeChain(scannedTip)
 	f.runRounds()
 	f.runRounds()
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(scanned, 1))
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(scanned, 1))
 }

@@ -34,10 +34,10 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -81,7 +81,7 @@ type Config struct {
 	Dial    func(ctx context.Context, url string) (Node, error)
 	// AllNodes is the group of RPCURLs, which checks the nonce and the base fee that one of them quotes.
 	AllNodes lend.Node
-	Chain    *follower.Follower
+	Chain    *chainreader.Reader
 	// TrustedBlock is that of verify.Verifier.
 	TrustedBlock protocol.Checkpoint
 	// TrustCheckpoint is client.Verifier.TrustCheckpoint of the verifier that all nodes share for sent transactions.
@@ -111,13 +111,13 @@ type custodian struct {
 	// depositByOutpoint indexes state.Deposits.
 	depositByOutpoint map[wire.OutPoint]*deposit
 	// openPayouts holds the verified payouts that were open at the start of this round.
-	openPayouts map[external.OutputID]*payout
+	openPayouts map[bitcoin.OutputID]*payout
 	// watchedOutputs holds the outputs of this round's open payouts, verified or not.
-	watchedOutputs map[external.OutputID]bool
+	watchedOutputs map[bitcoin.OutputID]bool
 	// searchedBlockCounts holds the progress of provePayout.
-	searchedBlockCounts map[external.OutputID]external.Height
+	searchedBlockCounts map[bitcoin.OutputID]bitcoin.Height
 	// failedFetchHeights holds the scanned height at which no peer delivered the block with the payment of a payout.
-	failedFetchHeights map[external.OutputID]external.Height
+	failedFetchHeights map[bitcoin.OutputID]bitcoin.Height
 	// formerHashLogs holds the logs in Directory that belong to none of RPCURLs.
 	formerHashLogs []verify.HashLog
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
@@ -141,12 +141,12 @@ type nodeProgress struct {
 	// affectedPayouts each payout whose output one of the first reorgCount reorgs may have moved.
 	// A value is the pin at which the entry last needed no transaction.
 	affectedAccounts map[common.Address]common.Hash
-	affectedPayouts  map[external.OutputID]common.Hash
+	affectedPayouts  map[bitcoin.OutputID]common.Hash
 	reorgCount       uint64
 	// listedHeights holds the getWatchHeight of each unverified payout in the last list.
-	listedHeights map[external.OutputID]external.Height
+	listedHeights map[bitcoin.OutputID]bitcoin.Height
 	// waitHeights holds the external height since which each open payout waits.
-	waitHeights map[external.OutputID]external.Height
+	waitHeights map[bitcoin.OutputID]bitcoin.Height
 
 	unprovenPayout failureMarker[int]
 	unprovenPage   failureMarker[protocol.Checkpoint]
@@ -194,14 +194,14 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	}
 	c := &custodian{
 		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
-		searchedBlockCounts: make(map[external.OutputID]external.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
-		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[external.OutputID]external.Height),
+		searchedBlockCounts: make(map[bitcoin.OutputID]bitcoin.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
+		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[bitcoin.OutputID]bitcoin.Height),
 		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
 			hashLog: verify.HashLog(filepath.Join(c.Directory, fmt.Sprintf("%s%.16x", hashLogPrefix, crypto.Keccak256([]byte(url))))),
-			book:    lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[external.OutputID]common.Hash),
+			book:    lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[bitcoin.OutputID]common.Hash),
 		}
 	}
 	if c.schemes, err = c.Deployment.ListDepositSchemes(c.Network.ChainID); err != nil {
@@ -262,7 +262,7 @@ type session struct {
 	tip        *headertree.Node
 	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
 	failedSigningTimes map[uint8]time.Duration
-	verifiedStatuses   map[external.OutputID]verifiedStatus
+	verifiedStatuses   map[bitcoin.OutputID]verifiedStatus
 }
 
 // runRound runs every task once, with the next node. It returns an error only for a local failure.
@@ -393,8 +393,8 @@ func (c *custodian) logWarning(subject, message string, attributes ...any) {
 	}
 }
 
-// ConnectBlock implements follower.Scanner.
-func (c *custodian) ConnectBlock(height external.Height, block *btcutil.Block) {
+// ConnectBlock implements chainreader.Scanner.
+func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	c.verifier.ConnectBlock(height, block)
 	for _, transaction := range block.Transactions() {
 		c.recordPayments(height, transaction)
@@ -407,8 +407,8 @@ func (c *custodian) ConnectBlock(height external.Height, block *btcutil.Block) {
 	}
 }
 
-// DisconnectBlocks implements follower.Scanner.
-func (c *custodian) DisconnectBlocks(forkHeight external.Height) {
+// DisconnectBlocks implements chainreader.Scanner.
+func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	c.verifier.DisconnectBlocks(forkHeight)
 	clear(c.searchedBlockCounts)
 	c.state.truncateRescans(forkHeight)

@@ -10,8 +10,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func TestDepositIsClaimedWhenDeepRegisteredAndUnpaused(t *testing.T) {
@@ -47,7 +47,7 @@ func TestCoinbaseDepositIsClaimedWhenMatureAndPaid(t *testing.T) {
 	f.requireState(0, outpoint)
 	f.MineBlocks(1)
 	f.runRounds()
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 	f.MineBlocks(1) // An anchor spends the coinbase output that has just matured.
 	f.AnchorHead()
 	f.requireRelease(outpoint, firstFee)
@@ -103,7 +103,7 @@ func (f *fixture) liquidateDepositTo(outpoint wire.OutPoint, script []byte) {
 	f.requireSuccess(f.borrower.Borrow(ctx, lend.NewAmount(34_000)))
 	f.requireSuccess(f.operator.SetPrice(ctx, lend.NewAmount(42_000)))
 	f.requireSuccess(f.operator.MintTokens(ctx, f.operator.Address(), lend.NewAmount(34_000)))
-	f.requireSuccess(f.operator.Liquidate(ctx, external.NewOutputID(outpoint), lend.NewAmount(34_000), script))
+	f.requireSuccess(f.operator.Liquidate(ctx, bitcoin.NewOutputID(outpoint), lend.NewAmount(34_000), script))
 	f.AnchorHead()
 }
 

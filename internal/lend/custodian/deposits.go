@@ -14,8 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
@@ -37,7 +37,7 @@ type registry struct {
 type deposit struct {
 	Outpoint wire.OutPoint
 	Owner    owner
-	Height   external.Height
+	Height   bitcoin.Height
 	// Payment is the deposit's transaction while that may be an unregistered payment, and otherwise nil.
 	Payment *contracts.PaymentVersion
 	// IsRegistered is set once Payment is nil because its registration is complete.
@@ -86,7 +86,7 @@ func (c *custodian) reloadAccounts() error {
 	return nil
 }
 
-func (c *custodian) recordDeposits(height external.Height, transaction *btcutil.Tx) {
+func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx) {
 	for vout, output := range transaction.MsgTx().TxOut {
 		owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]
 		if outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); isRegistered && c.depositByOutpoint[outpoint] == nil {
@@ -107,7 +107,7 @@ func (c *custodian) listDueDeposits(s session) []*deposit {
 	var recent, old []*deposit
 	for _, d := range c.state.Deposits {
 		switch claimHeight := d.Height + lend.MinConfirmations - 1; {
-		case claimHeight+external.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
+		case claimHeight+bitcoin.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
 		case d.Height+rescanBlocks > c.state.Cursor.Height:
 			recent = append(recent, d)
 		default:
@@ -143,11 +143,11 @@ func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error
 // isPinOnAnotherBranch reports whether the scanned chain has another block at the height of the pin.
 func (s session) isPinOnAnotherBranch() bool {
 	return s.tip != nil && s.pin.Height <= uint32(s.tip.Height()) &&
-		s.tip.Ancestor(external.Height(s.pin.Height)).Hash() != external.FromDisplayOrder(s.pin.BlockHash)
+		s.tip.Ancestor(bitcoin.Height(s.pin.Height)).Hash() != bitcoin.FromDisplayOrder(s.pin.BlockHash)
 }
 
 // isBlockPinned reports whether the node's pin has, since the start of the round, contained the scanned block at height.
-func (s session) isBlockPinned(ctx context.Context, height external.Height) bool {
+func (s session) isBlockPinned(ctx context.Context, height bitcoin.Height) bool {
 	if s.tip == nil || s.pin.Height < uint32(height) || s.pin.Height > uint32(s.tip.Height()) || s.isPinOnAnotherBranch() {
 		return false
 	}
@@ -186,7 +186,7 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 	case lend.IsRevert(err, "SearchRequired"):
 		// Only a payment can replace a credit, so any other small output is refused after its search too.
 		if d.Payment != nil || d.IsRegistered || !s.isBelowMinDeposit(ctx, d.Outpoint) {
-			_, err := s.lend.AdvanceSearch(ctx, external.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
+			_, err := s.lend.AdvanceSearch(ctx, bitcoin.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
 			return false, err
 		}
 	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):

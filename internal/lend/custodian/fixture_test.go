@@ -15,11 +15,11 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/follower/followertest"
 )
 
 const (
@@ -39,7 +39,7 @@ type fixture struct {
 	t                  *testing.T
 	operator, borrower *lend.Client
 	scheme             lend.DepositScheme
-	chain              *followertest.Fixture
+	chain              *readertest.Fixture
 	// nodeByURL initially holds only the honest node.
 	nodeByURL map[string]Node
 	config    Config
@@ -85,8 +85,8 @@ func (f *fixture) writeAccounts(content string) {
 
 // restartCustodian discards everything but the state file, as a kill does.
 func (f *fixture) restartCustodian() {
-	f.chain = followertest.StartFollower(f.t, f.External, f.Pin)
-	f.config.Chain = f.chain.Follower
+	f.chain = readertest.StartReader(f.t, f.External, f.Pin)
+	f.config.Chain = f.chain.Reader
 	var err error
 	f.custodian, err = newCustodian(f.config)
 	require.NoError(f.t, err)
@@ -100,7 +100,7 @@ func (f *fixture) replaceDisk() {
 
 func (f *fixture) requirePayoutStatus(expected lend.PayoutStatus, outpoint wire.OutPoint) {
 	f.t.Helper()
-	view, err := f.borrower.GetPayout(f.t.Context(), external.NewOutputID(outpoint))
+	view, err := f.borrower.GetPayout(f.t.Context(), bitcoin.NewOutputID(outpoint))
 	require.NoError(f.t, err)
 	require.Equal(f.t, expected, lend.PayoutStatus(view.Status))
 }
@@ -119,7 +119,7 @@ func (f *fixture) runRounds() []*wire.MsgTx {
 func (f *fixture) mineDeposit(owner *lend.Client, value int64, confirmations int) (*wire.MsgTx, wire.OutPoint) {
 	transaction := f.External.NewPayment(f.Pin, wire.NewTxOut(value, f.scheme.BuildOutputScript(owner.Address())))
 	f.MineBlocks(confirmations, transaction)
-	return transaction, externaltest.GetOutpoint(transaction, 0)
+	return transaction, bitcointest.GetOutpoint(transaction, 0)
 }
 
 // creditDeposit has the custodian claim one coin for the borrower.
@@ -132,12 +132,12 @@ func (f *fixture) creditDeposit() (*wire.MsgTx, wire.OutPoint) {
 
 func (f *fixture) releaseDeposit() (*wire.MsgTx, wire.OutPoint) {
 	transaction, outpoint := f.creditDeposit()
-	f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), external.NewOutputID(outpoint), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 	return transaction, outpoint
 }
 
 // reorganizeChain pins a longer branch of empty blocks from fork.
-func (f *fixture) reorganizeChain(fork *externaltest.Block) {
+func (f *fixture) reorganizeChain(fork *bitcointest.Block) {
 	f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1)
 }
 

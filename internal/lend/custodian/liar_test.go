@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // lyingNode edits the replies of an honest node. A nil function edits nothing.
@@ -184,7 +184,7 @@ func TestInventedAccountsAndPayoutsDoNotAccumulate(t *testing.T) {
 	progress := f.custodian.progressByURL["honest"]
 	for index := range int64(maxAffectedAccounts + 1) {
 		progress.affectedAccounts[common.BigToAddress(big.NewInt(index))] = common.Hash{}
-		progress.affectedPayouts[external.OutputID(common.BigToHash(big.NewInt(index)))] = common.Hash{}
+		progress.affectedPayouts[bitcoin.OutputID(common.BigToHash(big.NewInt(index)))] = common.Hash{}
 	}
 	s := session{nodeProgress: progress, node: f.Node, lend: f.operator}
 	require.NoError(t, f.custodian.sweepPositions(t.Context(), s))

@@ -16,8 +16,8 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -58,12 +58,12 @@ func (c *custodian) listNewPayouts(ctx context.Context, s session) (views []cont
 
 // watchPayouts watches the open payouts, and those in the last list of each node. views is that of s.
 func (c *custodian) watchPayouts(s session, views []contracts.PayoutView) {
-	listedHeights := make(map[external.OutputID]external.Height)
+	listedHeights := make(map[bitcoin.OutputID]bitcoin.Height)
 	for _, view := range views {
 		listedHeights[view.Deposit.OutputId] = c.getWatchHeight(view.Deposit.OutputId)
 	}
 	s.listedHeights = listedHeights
-	c.watchedOutputs, c.openPayouts = make(map[external.OutputID]bool), make(map[external.OutputID]*payout)
+	c.watchedOutputs, c.openPayouts = make(map[bitcoin.OutputID]bool), make(map[bitcoin.OutputID]*payout)
 	for _, p := range c.state.Payouts {
 		if !c.isPaid(p) {
 			c.watchedOutputs[p.OutputID], c.openPayouts[p.OutputID] = true, p
@@ -77,7 +77,7 @@ func (c *custodian) watchPayouts(s session, views []contracts.PayoutView) {
 }
 
 // getWatchHeight returns the height above which the scan has watched the output of an unverified payout.
-func (c *custodian) getWatchHeight(id external.OutputID) external.Height {
+func (c *custodian) getWatchHeight(id bitcoin.OutputID) bitcoin.Height {
 	for _, progress := range c.progressByURL {
 		if height, isListed := progress.listedHeights[id]; isListed {
 			return height

@@ -15,8 +15,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 const (
@@ -35,7 +35,7 @@ type payout struct {
 	Highest attempts
 	// RescanHeight is the external height from which the scan may have missed the payment, or 0. Those blocks
 	// are searched again once a node reports that the output is not payable.
-	RescanHeight external.Height
+	RescanHeight bitcoin.Height
 
 	// recordedView is from a verified receipt, and has the terms that no event states. It is nil before the first attempt.
 	recordedView *contracts.PayoutView
@@ -45,7 +45,7 @@ type payout struct {
 	// attemptsByURL paces each node separately, so that the status that one node reports delays no other's attempts.
 	attemptsByURL map[string]attempts
 	// sendHeights holds the external height at which each txid was last sent.
-	sendHeights  map[chainhash.Hash]external.Height
+	sendHeights  map[chainhash.Hash]bitcoin.Height
 	creditSearch creditSearch
 	// registeredVersion is the last payment that this process registered with the contract, or queued until its upgrade.
 	registeredVersion contracts.PaymentVersion
@@ -56,7 +56,7 @@ type attempts struct {
 	// SendCount is the number of payments that were sent. Each doubles the fee.
 	SendCount int
 	// NextHeight is the external height from which the next attempt is due.
-	NextHeight external.Height
+	NextHeight bitcoin.Height
 
 	// skipCount is the number of consecutive reports that the output is spent or orphaned.
 	skipCount      int
@@ -65,9 +65,9 @@ type attempts struct {
 	failure error
 }
 
-func (c *custodian) recordPayments(height external.Height, transaction *btcutil.Tx) {
+func (c *custodian) recordPayments(height bitcoin.Height, transaction *btcutil.Tx) {
 	for _, input := range transaction.MsgTx().TxIn {
-		if id := external.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
+		if id := bitcoin.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
 			c.state.PaymentHeights[id] = height
 			c.state.recordMinedPayment(id, transaction.MsgTx())
 			c.Logger.Info("payment is mined", "output", input.PreviousOutPoint, "txid", transaction.Hash().String(), "external_height", height)
@@ -84,7 +84,7 @@ func (c *custodian) isPaid(p *payout) bool {
 // earlier payment mined without it.
 func (c *custodian) restartPayouts(transaction *btcutil.Tx) {
 	for vout := range transaction.MsgTx().TxOut {
-		if p := c.openPayouts[external.NewOutputID(wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)})]; p != nil {
+		if p := c.openPayouts[bitcoin.NewOutputID(wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)})]; p != nil {
 			*p = payout{PayoutOrder: p.PayoutOrder, recordedView: p.recordedView}
 		}
 	}
@@ -110,7 +110,7 @@ func (c *custodian) listOpenPayouts() (indexes []int) {
 
 // sendPayments tries each open payout that is due, and returns the last failure.
 func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error) {
-	s.failedSigningTimes, s.verifiedStatuses = make(map[uint8]time.Duration), make(map[external.OutputID]verifiedStatus)
+	s.failedSigningTimes, s.verifiedStatuses = make(map[uint8]time.Duration), make(map[bitcoin.OutputID]verifiedStatus)
 	startTime := time.Now()
 	for _, index := range c.listOpenPayouts() {
 		if ctx.Err() != nil || time.Since(startTime) > taskTimeout {
@@ -126,7 +126,7 @@ func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error)
 // resumeAttempts makes the first attempt of this process repeat the last one before the restart,
 // which the peers may never have received.
 func (c *custodian) resumeAttempts(p *payout) {
-	p.attemptsByURL, p.sendHeights = make(map[string]attempts), make(map[chainhash.Hash]external.Height)
+	p.attemptsByURL, p.sendHeights = make(map[string]attempts), make(map[chainhash.Hash]bitcoin.Height)
 	resumed := attempts{SendCount: p.Highest.SendCount}
 	if c.state.Cursor.Height < p.Highest.NextHeight {
 		resumed.SendCount--
@@ -159,7 +159,7 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 			p.RescanHeight = 0
 		}
 		skipCount := min(last.skipCount+1, maxRetryBlocks)
-		p.attemptsByURL[s.url] = attempts{NextHeight: height + external.Height(skipCount), skipCount: skipCount, reportedStatus: status}
+		p.attemptsByURL[s.url] = attempts{NextHeight: height + bitcoin.Height(skipCount), skipCount: skipCount, reportedStatus: status}
 		return nil
 	}
 	if p.recordedView == nil {
@@ -176,7 +176,7 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 		return err
 	}
 	next := attempts{SendCount: last.SendCount + 1}
-	next.NextHeight = height + external.Height(min(resendBlocks*next.SendCount, maxRetryBlocks))
+	next.NextHeight = height + bitcoin.Height(min(resendBlocks*next.SendCount, maxRetryBlocks))
 	if next.SendCount > p.Highest.SendCount {
 		p.Highest, c.hasUnsavedFees = next, true
 	} else if next.SendCount == p.Highest.SendCount && height < p.Highest.NextHeight {
@@ -200,7 +200,7 @@ func (c *custodian) hasUnsentParent(ctx context.Context, s session, index int) (
 				return false, err
 			}
 		}
-		if external.NewOutputID(lend.GetSuccessor(*parent.recordedView)) == child.OutputID {
+		if bitcoin.NewOutputID(lend.GetSuccessor(*parent.recordedView)) == child.OutputID {
 			return true, nil
 		}
 	}
@@ -274,7 +274,7 @@ func (c *custodian) recordViews(ctx context.Context, s session, startIndex int) 
 // one can only make the payment invalid, or select among the account's deposit addresses for the surplus.
 func (c *custodian) completeTerms(order lend.PayoutOrder, view contracts.PayoutView) (paymentTerms, error) {
 	outpoint, keyVersion := lend.GetOutpoint(view.Deposit), int(view.Deposit.KeyVersion)
-	if external.NewOutputID(outpoint) != order.OutputID {
+	if bitcoin.NewOutputID(outpoint) != order.OutputID {
 		return paymentTerms{}, fmt.Errorf("the node reports output %s for output ID %x", outpoint, order.OutputID)
 	}
 	if _, hasSigner := c.signerByKeyVersion[view.Deposit.KeyVersion]; !hasSigner {

@@ -11,9 +11,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // addKey adds signerKey as version 1. The custodian learns of it at its next start.
@@ -85,7 +85,7 @@ func TestPayoutThatTheSignerDoesNotApproveDelaysNoOtherForLong(t *testing.T) {
 			for range 3 {
 				_, large := f.mineDeposit(f.operator, 2*coin, lend.MinConfirmations)
 				f.runRounds()
-				f.requireSuccess(f.operator.RequestRelease(t.Context(), external.NewOutputID(large), payeeScript))
+				f.requireSuccess(f.operator.RequestRelease(t.Context(), bitcoin.NewOutputID(large), payeeScript))
 			}
 			_, small := f.releaseDeposit()
 			var requests []wire.OutPoint

@@ -13,10 +13,10 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
@@ -78,7 +78,7 @@ func TestRunningCustodianPaysAfterTheHeadersBetweenTwoAnchorsArePruned(t *testin
 				f.PruneHistory()
 				f.restartWithState()
 			}
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 			require.Empty(t, f.runRounds())
 			f.PruneHistory()
 			if isSplit {
@@ -125,10 +125,10 @@ func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
 	}
 	f.MineBlocks(lend.MinConfirmations, deposits)
 	for vout := range payoutCount {
-		outpoint := externaltest.GetOutpoint(deposits, vout)
+		outpoint := bitcointest.GetOutpoint(deposits, vout)
 		f.MineBlocks(1)
 		f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, outpoint))
-		f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), payeeScript))
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 	}
 	for range 2 {
 		f.AnchorHead()
@@ -218,7 +218,7 @@ func TestMovedPayoutIsProvenPaidAfterTheCustodianMissedTheSpentWindow(t *testing
 	require.NoError(t, err)
 	otherBlock, err := f.chain.FetchBlock(t.Context(), tip.Ancestor(fork.Ref.Height))
 	require.NoError(t, err)
-	_, err = f.operator.ProvePayout(t.Context(), external.NewOutputID(outpoint), fork.Ref.Height, otherBlock, 0)
+	_, err = f.operator.ProvePayout(t.Context(), bitcoin.NewOutputID(outpoint), fork.Ref.Height, otherBlock, 0)
 	require.True(t, lend.IsRevert(err, "InvalidMerkleProof"), err)
 	f.requirePayoutStatus(lend.PayoutUnproven, outpoint)
 	require.Empty(t, append(f.runRounds(), f.runRounds()...))
@@ -241,12 +241,12 @@ func TestCustodianProvesEveryPaidPayoutByItself(t *testing.T) {
 			deposit, outpoint := f.creditDeposit()
 			f.addKey()
 			f.restartWithState()
-			f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), firstFee))
+			f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), firstFee))
 			f.AnchorHead()
 			migration := f.runRounds()[0]
 			f.MineBlocks(1, migration)
-			successor := externaltest.GetOutpoint(migration, 0)
-			f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(successor), payeeScript))
+			successor := bitcointest.GetOutpoint(migration, 0)
+			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(successor), payeeScript))
 			f.AnchorHead()
 			payment := f.runRounds()[0]
 			// The second reorg orphans the block of the first proofs.

@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 const (
@@ -57,9 +57,9 @@ func (c *custodian) readReorgs(ctx context.Context, s session) error {
 	}
 	// A later reorg than the pin's can affect a payout that this round has not listed.
 	reorgs, err := s.node.GetReorgs(ctx, s.reorgCount, min(s.pin.ReorgCount-s.reorgCount, pinapi.MaxPageLength))
-	forkHeight := external.Height(math.MaxInt32)
+	forkHeight := bitcoin.Height(math.MaxInt32)
 	for _, reorg := range reorgs {
-		forkHeight = min(forkHeight, external.Height(reorg.ForkPoint.Height))
+		forkHeight = min(forkHeight, bitcoin.Height(reorg.ForkPoint.Height))
 		s.reorgCount++
 	}
 	for id := range c.watchedOutputs {
@@ -75,7 +75,7 @@ func (c *custodian) readReorgs(ctx context.Context, s session) error {
 	return err
 }
 
-func (c *custodian) refreshPayout(ctx context.Context, s session, id external.OutputID) error {
+func (c *custodian) refreshPayout(ctx context.Context, s session, id bitcoin.OutputID) error {
 	if err := c.rescanReturnedPayment(ctx, s, id); err != nil {
 		return err
 	}
@@ -103,12 +103,12 @@ func (c *custodian) refreshPayout(ctx context.Context, s session, id external.Ou
 
 // provePayout searches down from the payment for the block that created the output, and proves it
 // to the contract. It returns no receipt and no error if the search continues in the next round.
-func (c *custodian) provePayout(ctx context.Context, s session, id external.OutputID) (*types.Receipt, error) {
+func (c *custodian) provePayout(ctx context.Context, s session, id bitcoin.OutputID) (*types.Receipt, error) {
 	if err := s.lend.CheckCurrentVersion(ctx); err != nil {
 		return nil, err
 	}
 	createsOutput := func(transaction *btcutil.Tx) bool {
-		txid := external.ToDisplayOrder(*transaction.Hash())
+		txid := bitcoin.ToDisplayOrder(*transaction.Hash())
 		return [28]byte(txid[:]) == [28]byte(id[:])
 	}
 	paymentHeight := c.state.PaymentHeights[id]

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // A payment that was signed before the contract's upgrade to lend.PaymentRegistrationVersion is registered afterwards.
@@ -24,7 +24,7 @@ func (s *state) queueVersion(version contracts.PaymentVersion) {
 }
 
 // recordMinedPayment queues a creditable payment that spends id, unless this custodian has signed or seen it.
-func (s *state) recordMinedPayment(id external.OutputID, payment *wire.MsgTx) {
+func (s *state) recordMinedPayment(id bitcoin.OutputID, payment *wire.MsgTx) {
 	knownCount := len(s.CreditableOutputs[id])
 	if s.recordCreditableOutputs(id, payment); len(s.CreditableOutputs[id]) > knownCount && len(payment.TxIn) == 1 {
 		s.queueVersion(lend.GetPaymentVersion(payment))
@@ -173,7 +173,7 @@ func (c *custodian) fetchMinedPayment(ctx context.Context, s session, p *payout)
 	}
 	c.state.CreditableOutputs[p.OutputID] = nil
 	for _, transaction := range block.MsgBlock().Transactions {
-		if len(transaction.TxIn) == 1 && external.NewOutputID(transaction.TxIn[0].PreviousOutPoint) == p.OutputID {
+		if len(transaction.TxIn) == 1 && bitcoin.NewOutputID(transaction.TxIn[0].PreviousOutPoint) == p.OutputID {
 			c.state.recordMinedPayment(p.OutputID, transaction)
 			for _, outpoint := range appendCreditableOutputs(nil, transaction) {
 				if d := c.depositByOutpoint[outpoint]; d != nil {

@@ -12,17 +12,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 )
 
 // upgradeFixture has two versions of a liquidation's payment that were signed under contract version 2. The surplus
 // of the mined one is credited and released, and the contract is then upgraded.
 type upgradeFixture struct {
 	*fixture
-	fork        *externaltest.Block
+	fork        *bitcointest.Block
 	unmined     *wire.MsgTx
 	creditCount int
 }
@@ -31,11 +31,11 @@ func newUpgradeFixture(t *testing.T, minedFee, unminedFee int64) upgradeFixture 
 	f := newVersionFixture(t, lendtest.DeployVersion2)
 	_, outpoint := f.creditDeposit()
 	f.liquidateDeposit(outpoint)
-	fork, mined, unmined := f.Pin, f.RegisterPayment(f.operator, external.NewOutputID(outpoint), minedFee), f.RegisterPayment(f.operator, external.NewOutputID(outpoint), unminedFee)
+	fork, mined, unmined := f.Pin, f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), minedFee), f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), unminedFee)
 	require.Len(t, f.runRounds(), 1)
 	f.MineBlocks(lend.MinConfirmations, mined)
 	f.runRounds()
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(mined, 1)), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(bitcointest.GetOutpoint(mined, 1)), payeeScript))
 	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
 	return upgradeFixture{f, fork, unmined, f.countCredits()}
 }
@@ -52,7 +52,7 @@ func (f upgradeFixture) exchangeVersions() {
 }
 
 func (f upgradeFixture) claimOtherVersion() {
-	f.requireSuccess(f.borrower.ClaimDeposit(f.t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(f.unmined, 1)))
+	f.requireSuccess(f.borrower.ClaimDeposit(f.t.Context(), f.borrower.Address(), 0, bitcointest.GetOutpoint(f.unmined, 1)))
 }
 
 func TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce(t *testing.T) {
@@ -82,7 +82,7 @@ func TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce(t *testing.T) {
 			}
 			f.runRounds()
 			require.Equal(t, f.creditCount, f.countCredits())
-			f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+			f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(f.unmined, 1))
 		})
 	}
 }
@@ -110,7 +110,7 @@ func TestCustodianRegistersAnOrphanedCreditBeforeItClaimsAnotherVersion(t *testi
 			f.exchangeVersions()
 			restartCustodian(f.fixture)
 			f.runRounds()
-			f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+			f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(f.unmined, 1))
 		})
 	}
 }
@@ -119,12 +119,12 @@ func TestReturnedSuccessorThatAnOlderStateFileLacksIsClaimed(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
 	f.liquidateDeposit(outpoint)
-	fork, scanned, missed := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 777)
+	fork, scanned, missed := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), 777)
 	f.MineBlocks(lend.MinConfirmations, scanned)
 	f.runRounds()
 	f.addKey()
 	f.restartWithState()
-	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(externaltest.GetOutpoint(scanned, 1)), firstFee))
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(bitcointest.GetOutpoint(scanned, 1)), firstFee))
 	f.AnchorHead()
 	migration := f.runRounds()[0]
 	f.MineBlocks(lend.MinConfirmations, migration)
@@ -135,11 +135,11 @@ func TestReturnedSuccessorThatAnOlderStateFileLacksIsClaimed(t *testing.T) {
 	scannedTip := f.Pin
 	f.reorganizeChain(fork)
 	f.MineBlocks(lend.MinConfirmations, missed)
-	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, externaltest.GetOutpoint(missed, 1)))
-	f.requireState(lend.DepositEvicted, externaltest.GetOutpoint(migration, 0))
+	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, bitcointest.GetOutpoint(missed, 1)))
+	f.requireState(lend.DepositEvicted, bitcointest.GetOutpoint(migration, 0))
 	f.reorganizeChain(scannedTip)
 	require.Empty(t, append(f.runRounds(), f.runRounds()...))
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(migration, 0))
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(migration, 0))
 }
 
 func TestClaimWaitsForABacklogOfRegistrations(t *testing.T) {
@@ -154,7 +154,7 @@ func TestClaimWaitsForABacklogOfRegistrations(t *testing.T) {
 	f.exchangeVersions()
 	f.creditDeposit() // An unrelated deposit does not wait.
 	f.runRounds()
-	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+	f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(f.unmined, 1))
 }
 
 func TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce(t *testing.T) {
@@ -165,7 +165,7 @@ func TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce(t *te
 	f.claimOtherVersion()
 	f.runRounds()
 	require.Equal(t, f.creditCount, f.countCredits(), "DepositCredited events")
-	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+	f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(f.unmined, 1))
 }
 
 func TestDepositWithTheFormOfAPaymentIsClaimed(t *testing.T) {
@@ -173,7 +173,7 @@ func TestDepositWithTheFormOfAPaymentIsClaimed(t *testing.T) {
 		transaction := lend.BuildPayment(f.External.NewPayment(f.Pin).TxIn[0].PreviousOutPoint, wire.NewTxOut(coin, f.scheme.BuildOutputScript(f.borrower.Address())))
 		f.MineBlocks(lend.MinConfirmations, transaction)
 		f.runRounds()
-		f.requireState(lend.DepositCredited, externaltest.GetOutpoint(transaction, 0))
+		f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(transaction, 0))
 	})
 }
 
@@ -186,7 +186,7 @@ func TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin(t *testing.
 	require.NoError(t, f.custodian.runRound(t.Context()))
 	f.MineBranch(tip, 1)
 	f.runRounds()
-	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(f.unmined, 1))
+	f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(f.unmined, 1))
 }
 
 func TestPausedContractCostsNoRegistrations(t *testing.T) {
@@ -202,7 +202,7 @@ func TestPausedContractCostsNoRegistrations(t *testing.T) {
 	require.Equal(t, height, f.GetHeadPayload().Height, "each transaction adds a block")
 	f.requireSuccess(f.operator.Unpause(t.Context()))
 	f.runRounds()
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(payment, 1))
 }
 
 func TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit(t *testing.T) {
@@ -231,11 +231,11 @@ func TestSmallVersionIsClaimedAfterItsSearch(t *testing.T) {
 	f := newVersionFixture(t, lendtest.DeployVersion2)
 	_, outpoint := f.creditDeposit()
 	f.liquidateDeposit(outpoint)
-	fork, first, second := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, external.NewOutputID(outpoint), 777)
+	fork, first, second := f.Pin, f.runRounds()[0], f.RegisterPayment(f.operator, bitcoin.NewOutputID(outpoint), 777)
 	f.MineBlocks(lend.MinConfirmations, first)
 	f.runRounds()
 	// The claim of second must search the payments of this release.
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(externaltest.GetOutpoint(first, 1)), first.TxOut[1].PkScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(bitcointest.GetOutpoint(first, 1)), first.TxOut[1].PkScript))
 	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
 	f.setMinDeposit(coin)
 	f.MineBranch(fork, lend.MinConfirmations+1, second)
@@ -243,7 +243,7 @@ func TestSmallVersionIsClaimedAfterItsSearch(t *testing.T) {
 		f.MineBlocks(1) // The pin must not become stale.
 		f.runRounds()
 	}
-	f.requireState(lend.DepositReleased, externaltest.GetOutpoint(second, 1))
+	f.requireState(lend.DepositReleased, bitcointest.GetOutpoint(second, 1))
 }
 
 func (f *fixture) setMinDeposit(value int64) {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // rescanBlocks is the number of external blocks that are searched again when the registered accounts change, and
@@ -14,10 +14,10 @@ import (
 const rescanBlocks = 144
 
 // rescanRange holds the scanned external blocks above Floor, up to Last, that may pay scripts or spend outputs which were unknown then.
-type rescanRange struct{ Floor, Last external.Height }
+type rescanRange struct{ Floor, Last bitcoin.Height }
 
 // scheduleRescan adds the scanned blocks above height, and the rescanBlocks up to it.
-func (s *state) scheduleRescan(height external.Height) {
+func (s *state) scheduleRescan(height bitcoin.Height) {
 	floor := height - min(height, rescanBlocks)
 	s.truncateRescans(floor)
 	if floor < s.Cursor.Height {
@@ -26,8 +26,8 @@ func (s *state) scheduleRescan(height external.Height) {
 }
 
 // scheduleBlockRescan adds only the scanned block at height.
-func (s *state) scheduleBlockRescan(height external.Height) {
-	index, _ := slices.BinarySearchFunc(s.Rescans, height, func(r rescanRange, height external.Height) int { return cmp.Compare(r.Last, height) })
+func (s *state) scheduleBlockRescan(height bitcoin.Height) {
+	index, _ := slices.BinarySearchFunc(s.Rescans, height, func(r rescanRange, height bitcoin.Height) int { return cmp.Compare(r.Last, height) })
 	if index == len(s.Rescans) || s.Rescans[index].Floor >= height {
 		s.Rescans = slices.Insert(s.Rescans, index, rescanRange{height - 1, height})
 	}
@@ -35,7 +35,7 @@ func (s *state) scheduleBlockRescan(height external.Height) {
 
 // rescanReturnedPayment schedules the block of the payment of id if one of its outputs needs a new claim: the pin was
 // on a branch with another version, which took the credit. The custodian's own scan need not have seen that branch.
-func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id external.OutputID) error {
+func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id bitcoin.OutputID) error {
 	height, isPaid := c.state.PaymentHeights[id]
 	if !isPaid {
 		return nil
@@ -67,7 +67,7 @@ func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id ext
 }
 
 // truncateRescans removes the blocks above height.
-func (s *state) truncateRescans(height external.Height) {
+func (s *state) truncateRescans(height bitcoin.Height) {
 	s.Rescans = slices.DeleteFunc(s.Rescans, func(r rescanRange) bool { return r.Floor >= height })
 	for index := range s.Rescans {
 		s.Rescans[index].Last = min(s.Rescans[index].Last, height)
@@ -78,7 +78,7 @@ func (s *state) truncateRescans(height external.Height) {
 // those blocks, whose verification may need history that is now pruned.
 // It returns the last failure, whose block stays scheduled.
 func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr error) {
-	var heights []external.Height
+	var heights []bitcoin.Height
 	for _, r := range slices.Backward(c.state.Rescans) {
 		for height := r.Last; height > r.Floor && len(heights) < rescanBlocks; height-- {
 			heights = append(heights, height)
@@ -102,7 +102,7 @@ func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr erro
 }
 
 // completeRescan removes the scheduled block at height.
-func (s *state) completeRescan(height external.Height) {
+func (s *state) completeRescan(height bitcoin.Height) {
 	index := slices.IndexFunc(s.Rescans, func(r rescanRange) bool { return r.Last >= height })
 	containing := s.Rescans[index]
 	s.Rescans = slices.Replace(s.Rescans, index, index+1, rescanRange{containing.Floor, height - 1}, rescanRange{height, containing.Last})

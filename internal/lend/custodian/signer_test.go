@@ -18,8 +18,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 var signerKey, signerPublicKey = btcec.PrivKeyFromBytes([]byte{1})
@@ -133,7 +133,7 @@ func TestMigrationIsSentUnchangedUntilMinedAndItsSuccessorIsPaid(t *testing.T) {
 	f.addKey()
 	f.restartCustodian()
 	expectedOutput := wire.NewTxOut(coin-fee, f.custodian.schemes[1].BuildOutputScript(f.borrower.Address()))
-	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), external.NewOutputID(outpoint), fee))
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), fee))
 	require.Empty(t, f.runRounds())
 	f.AnchorHead()
 	f.requirePayment(outpoint, expectedOutput)
@@ -147,7 +147,7 @@ func TestMigrationIsSentUnchangedUntilMinedAndItsSuccessorIsPaid(t *testing.T) {
 	f.AnchorHead()
 	fork, migration := f.Pin, f.requirePayment(outpoint, expectedOutput)
 	successor := wire.OutPoint{Hash: migration.TxHash()}
-	f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(successor), payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(successor), payeeScript))
 	f.MineBlocks(1, migration)
 	f.AnchorHead()
 	payments := f.runRounds()

@@ -14,8 +14,8 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -39,7 +39,7 @@ type state struct {
 	KeyCount int
 	// Rescans is ascending, and its ranges are disjoint and not empty.
 	Rescans []rescanRange
-	Cursor  follower.Cursor
+	Cursor  chainreader.Cursor
 	Anchors verify.State
 	// Deposits holds the outputs that await their claim, in the order of their discovery.
 	Deposits []*deposit
@@ -48,11 +48,11 @@ type state struct {
 	// RecordedPages holds the payouts that may follow Payouts, in order.
 	RecordedPages []recordedPage
 	// PaymentHeights holds the external height at which the output of a payout was spent.
-	PaymentHeights map[external.OutputID]external.Height
+	PaymentHeights map[bitcoin.OutputID]bitcoin.Height
 	// CreditableOutputs holds, for each payout, the P2WSH outputs of its signed and its mined payments. No reorg removes one.
-	CreditableOutputs map[external.OutputID][]wire.OutPoint
+	CreditableOutputs map[bitcoin.OutputID][]wire.OutPoint
 	// UnregisteredVersions holds, for each payout, the payments that may have been signed without a registration. The last is registered first.
-	UnregisteredVersions map[external.OutputID][]contracts.PaymentVersion
+	UnregisteredVersions map[bitcoin.OutputID][]contracts.PaymentVersion
 	// EarlierPayoutCounts holds, by the hash of each RPC URL, the number of payouts when that node first reported a
 	// contract that registers payments.
 	EarlierPayoutCounts map[common.Hash]uint64
@@ -62,15 +62,15 @@ type state struct {
 
 func newState() *state {
 	return &state{
-		PaymentHeights: make(map[external.OutputID]external.Height), CreditableOutputs: make(map[external.OutputID][]wire.OutPoint),
-		UnregisteredVersions: make(map[external.OutputID][]contracts.PaymentVersion), EarlierPayoutCounts: make(map[common.Hash]uint64),
+		PaymentHeights: make(map[bitcoin.OutputID]bitcoin.Height), CreditableOutputs: make(map[bitcoin.OutputID][]wire.OutPoint),
+		UnregisteredVersions: make(map[bitcoin.OutputID][]contracts.PaymentVersion), EarlierPayoutCounts: make(map[common.Hash]uint64),
 	}
 }
 
 // loadState returns the state at the genesis pin if the file is missing or damaged.
 func loadState(config Config) (*state, error) {
 	initial := newState()
-	initial.GenesisHash, initial.Contract, initial.Cursor = config.Network.GenesisHash, config.Deployment.Lend, follower.NewCursor(config.Network.External.Pin())
+	initial.GenesisHash, initial.Contract, initial.Cursor = config.Network.GenesisHash, config.Deployment.Lend, chainreader.NewCursor(config.Network.External.Pin())
 	path := filepath.Join(config.Directory, stateFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {

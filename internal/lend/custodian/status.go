@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -28,7 +28,7 @@ type status struct {
 	// failures holds each task that has not succeeded at any node since a failure.
 	failures map[string]taskFailure
 
-	externalHeight external.Height
+	externalHeight bitcoin.Height
 	// tipTime is the time at which externalHeight last changed.
 	tipTime   time.Time
 	maxTipAge time.Duration
@@ -147,8 +147,8 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 // verifiedCount is the index of the first of s.newPayouts.
 func (c *custodian) countPayouts(s session, verifiedCount int) {
 	c.status.openPayoutCount, c.status.overduePayoutCount = 0, 0
-	waitHeights := make(map[external.OutputID]external.Height)
-	countPayout := func(id external.OutputID, localHeight uint64, reported lend.PayoutStatus) {
+	waitHeights := make(map[bitcoin.OutputID]bitcoin.Height)
+	countPayout := func(id bitcoin.OutputID, localHeight uint64, reported lend.PayoutStatus) {
 		if _, isPaid := c.state.PaymentHeights[id]; isPaid || reported == lend.PayoutPaid || reported.HasOrphanedBlock() {
 			return
 		}

@@ -14,9 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
@@ -60,7 +60,7 @@ func (n *slowNode) SendTransactionVerified(ctx context.Context, transaction *typ
 // runSlowRound runs one round with node on a fake clock, and returns its duration.
 func (f *fixture) runSlowRound(node *slowNode) (duration time.Duration) {
 	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
-	f.custodian.scanChain(f.t.Context()) // The follower's goroutines are outside the bubble.
+	f.custodian.scanChain(f.t.Context()) // The chain reader's goroutines are outside the bubble.
 	node.Node, f.nodeByURL["honest"] = f.Node, node
 	node.calls, node.results = make(chan func()), make(chan struct{})
 	defer close(node.calls)
@@ -102,7 +102,7 @@ func TestSurplusIsClaimedAlthoughItsSearchExceedsTheTaskTimeout(t *testing.T) {
 	payment := f.sendPaymentToScriptHash()
 	f.MineBlocks(lend.MinConfirmations, payment)
 	f.runSlowRound(new(slowNode))
-	f.requireState(lend.DepositCredited, externaltest.GetOutpoint(payment, 1))
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(payment, 1))
 }
 
 func TestPayoutIsPaidAlthoughItsSearchExceedsTheTaskTimeout(t *testing.T) {
@@ -124,7 +124,7 @@ func TestReceiptsDoNotExtendATaskForItsBacklog(t *testing.T) {
 		outpoints = append(outpoints, outpoint)
 	}
 	for _, outpoint := range outpoints {
-		f.requireSuccess(f.borrower.RequestRelease(t.Context(), external.NewOutputID(outpoint), scriptHashPayee))
+		f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), scriptHashPayee))
 	}
 	f.AnchorHead()
 	f.runSlowRound(new(slowNode))

@@ -5,15 +5,15 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 // MineBranch pins the last of blockCount new blocks on parent. The first of them holds transactions.
 // None is older than the local block that pins them.
-func (n *Node) MineBranch(parent *externaltest.Block, blockCount int, transactions ...*wire.MsgTx) {
+func (n *Node) MineBranch(parent *bitcointest.Block, blockCount int, transactions ...*wire.MsgTx) {
 	n.t.Helper()
 	now := time.Unix(int64((n.GetHeadPayload().Timestamp + executiontest.BlockInterval).Seconds()), 0)
 	first := n.External.MineCustomBlock(parent, func(block *wire.MsgBlock) {
@@ -50,6 +50,6 @@ func (n *Node) AnchorHead() {
 	transaction := n.External.NewPayment(n.Pin, wire.NewTxOut(0, script))
 	n.MineBlocks(int(n.Network.External.ConfirmationDepth), transaction)
 	payload := n.NewPayload(n.GetHeadPayload(), nil)
-	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: script}
 	n.ExecutePayload(payload.Seal())
 }

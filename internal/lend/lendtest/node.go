@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -31,14 +31,14 @@ const SpentWindow = 20
 type Node struct {
 	*executiontest.Harness
 	// Pin is the pin of the head.
-	Pin *externaltest.Block
+	Pin *bitcointest.Block
 
 	t                   testing.TB
 	verifier            *client.Verifier
 	firstRetainedHeight uint64
 }
 
-// NewNode returns a Node whose pin is high enough for externaltest.Chain.NewPayment.
+// NewNode returns a Node whose pin is high enough for bitcointest.Chain.NewPayment.
 func NewNode(t testing.TB) *Node {
 	t.Helper()
 	harness := executiontest.NewHarness(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = SpentWindow })

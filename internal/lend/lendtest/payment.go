@@ -4,12 +4,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // RegisterPayment returns the unmined payment of the payout of id with fee, after registrar has registered it.
-func (n *Node) RegisterPayment(registrar *lend.Client, id external.OutputID, fee int64) *wire.MsgTx {
+func (n *Node) RegisterPayment(registrar *lend.Client, id bitcoin.OutputID, fee int64) *wire.MsgTx {
 	n.t.Helper()
 	payout, err := registrar.GetPayout(n.t.Context(), id)
 	require.NoError(n.t, err)

@@ -17,10 +17,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 )
 
 // probedOutputCount is the number of indexes that are searched for an evicted deposit whose transaction is absent. No list has those.
@@ -47,7 +47,7 @@ type Config struct {
 	// Accounts lists accounts whose deposit addresses are recognized beside those of the loan book.
 	Accounts []common.Address
 	// Chain is nil if there is no external peer. Its last BlockCount blocks are scanned.
-	Chain      *follower.Follower
+	Chain      *chainreader.Reader
 	BlockCount uint32
 }
 
@@ -187,8 +187,8 @@ func (s *search) scanPinnedBlock(ctx context.Context, confirmations uint32) {
 	}
 	pin, err := s.Reader.GetPin(ctx)
 	if height := pin.Height + 1 - confirmations; err == nil && height <= uint32(s.tip.Height()) {
-		if block, err := s.Chain.FetchBlock(ctx, s.tip.Ancestor(external.Height(height))); err == nil {
-			s.ConnectBlock(external.Height(height), block)
+		if block, err := s.Chain.FetchBlock(ctx, s.tip.Ancestor(bitcoin.Height(height))); err == nil {
+			s.ConnectBlock(bitcoin.Height(height), block)
 		}
 	}
 }
@@ -210,13 +210,13 @@ func (s *search) scanChain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	start := tip.Ancestor(tip.Height() - external.Height(min(uint32(tip.Height()), s.BlockCount)))
-	s.tip, err = s.Chain.Scan(ctx, new(follower.NewCursor(start.Ref())), s)
+	start := tip.Ancestor(tip.Height() - bitcoin.Height(min(uint32(tip.Height()), s.BlockCount)))
+	s.tip, err = s.Chain.Scan(ctx, new(chainreader.NewCursor(start.Ref())), s)
 	return err
 }
 
-// ConnectBlock implements follower.Scanner.
-func (s *search) ConnectBlock(height external.Height, block *btcutil.Block) {
+// ConnectBlock implements chainreader.Scanner.
+func (s *search) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	for _, transaction := range block.Transactions() {
 		for vout, created := range transaction.MsgTx().TxOut {
 			if outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); s.query.matchesOutput(outpoint, created.PkScript) {
@@ -228,7 +228,7 @@ func (s *search) ConnectBlock(height external.Height, block *btcutil.Block) {
 	}
 }
 
-// DisconnectBlocks implements follower.Scanner.
-func (s *search) DisconnectBlocks(forkHeight external.Height) {
+// DisconnectBlocks implements chainreader.Scanner.
+func (s *search) DisconnectBlocks(forkHeight bitcoin.Height) {
 	maps.DeleteFunc(s.outputs, func(_ wire.OutPoint, o *Output) bool { return o.Height > forkHeight })
 }

@@ -8,20 +8,20 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
 )
 
 // SpendScanner finds the payments that the contract cannot see: those of an output that a reorg moved
 // to another block, and whose spend has left the spent window.
 type SpendScanner struct {
 	Reader *lend.Reader
-	Chain  *follower.Follower
+	Chain  *chainreader.Reader
 
-	cursor follower.Cursor
+	cursor chainreader.Cursor
 	// spentHeights holds each watched output, with 0 while it is unspent.
-	spentHeights map[wire.OutPoint]external.Height
+	spentHeights map[wire.OutPoint]bitcoin.Height
 }
 
 // CorrectStatuses sets each of unpayable to PAID if its output is spent at the pin. Every call needs the same
@@ -35,7 +35,7 @@ func (s *SpendScanner) CorrectStatuses(ctx context.Context, unpayable ...*contra
 		return err
 	}
 	tip, err := s.Chain.Scan(ctx, &s.cursor, s)
-	if err != nil || uint32(tip.Height()) < pin.Height || tip.Ancestor(external.Height(pin.Height)).Hash() != external.FromDisplayOrder(pin.BlockHash) {
+	if err != nil || uint32(tip.Height()) < pin.Height || tip.Ancestor(bitcoin.Height(pin.Height)).Hash() != bitcoin.FromDisplayOrder(pin.BlockHash) {
 		return err
 	}
 	for _, payout := range unpayable {
@@ -48,7 +48,7 @@ func (s *SpendScanner) CorrectStatuses(ctx context.Context, unpayable ...*contra
 
 // startScan sets the cursor to the lowest fork point of the reorgs that followed the creation of a payout.
 func (s *SpendScanner) startScan(ctx context.Context, pin contracts.IExternalChainPin, payouts []*contracts.PayoutView) error {
-	spentHeights, firstLocalHeight, forkHeight := make(map[wire.OutPoint]external.Height), uint64(math.MaxUint64), pin.Height
+	spentHeights, firstLocalHeight, forkHeight := make(map[wire.OutPoint]bitcoin.Height), uint64(math.MaxUint64), pin.Height
 	for _, payout := range payouts {
 		spentHeights[lend.GetOutpoint(payout.Deposit)], firstLocalHeight = 0, min(firstLocalHeight, payout.LocalHeight)
 	}
@@ -63,13 +63,13 @@ func (s *SpendScanner) startScan(ctx context.Context, pin contracts.IExternalCha
 	}
 	tip, err := s.Chain.WaitForHeaders(ctx)
 	if err == nil {
-		s.spentHeights, s.cursor = spentHeights, follower.NewCursor(tip.Ancestor(external.Height(min(forkHeight, uint32(tip.Height())))).Ref())
+		s.spentHeights, s.cursor = spentHeights, chainreader.NewCursor(tip.Ancestor(bitcoin.Height(min(forkHeight, uint32(tip.Height())))).Ref())
 	}
 	return err
 }
 
-// ConnectBlock implements follower.Scanner.
-func (s *SpendScanner) ConnectBlock(height external.Height, block *btcutil.Block) {
+// ConnectBlock implements chainreader.Scanner.
+func (s *SpendScanner) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	for _, transaction := range block.MsgBlock().Transactions {
 		for _, input := range transaction.TxIn {
 			if _, isWatched := s.spentHeights[input.PreviousOutPoint]; isWatched {
@@ -79,8 +79,8 @@ func (s *SpendScanner) ConnectBlock(height external.Height, block *btcutil.Block
 	}
 }
 
-// DisconnectBlocks implements follower.Scanner.
-func (s *SpendScanner) DisconnectBlocks(forkHeight external.Height) {
+// DisconnectBlocks implements chainreader.Scanner.
+func (s *SpendScanner) DisconnectBlocks(forkHeight bitcoin.Height) {
 	for outpoint, height := range s.spentHeights {
 		if height > forkHeight {
 			s.spentHeights[outpoint] = 0

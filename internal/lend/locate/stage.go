@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // coinbaseConfirmations is the contract's replacement of lend.MinConfirmations for a coinbase output.
@@ -52,7 +52,7 @@ type Output struct {
 	Owner *Owner
 	// Deposit is set for Credited, and Height and Confirmations for the later stages.
 	Deposit       contracts.DepositView
-	Height        external.Height
+	Height        bitcoin.Height
 	Confirmations uint32
 
 	scriptHash [sha256.Size]byte
@@ -81,9 +81,9 @@ func (s *search) classifyOutput(ctx context.Context, o *Output) (err error) {
 		return err
 	}
 	pinned, err := s.Reader.GetOutput(ctx, o.Outpoint)
-	status := external.Status(pinned.Status)
-	if status != external.StatusAbsent {
-		o.Height, o.Confirmations = external.Height(pinned.Height), pinned.Confirmations
+	status := bitcoin.Status(pinned.Status)
+	if status != bitcoin.StatusAbsent {
+		o.Height, o.Confirmations = bitcoin.Height(pinned.Height), pinned.Confirmations
 		o.Value, o.scriptHash, o.isCoinbase = pinned.Value, pinned.ScriptHash, pinned.Coinbase
 	}
 	if err != nil || o.Height == 0 {
@@ -99,13 +99,13 @@ func (s *search) classifyOutput(ctx context.Context, o *Output) (err error) {
 		isRetired, err = s.Reader.IsKeyRetired(ctx, o.Owner.KeyVersion)
 	}
 	switch {
-	case status == external.StatusRecentlySpent || status == external.StatusUnspendable:
+	case status == bitcoin.StatusRecentlySpent || status == bitcoin.StatusUnspendable:
 		o.Stage = Spent
 	case o.Value < parameters.MinDepositValue:
 		o.Stage = TooSmall
 	case isRetired:
 		o.Stage = KeyRetired
-	case status == external.StatusAbsent:
+	case status == bitcoin.StatusAbsent:
 		o.Stage = AbovePin
 	case o.Confirmations < o.CountRequiredConfirmations():
 		o.Stage = Confirming

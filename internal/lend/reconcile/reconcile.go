@@ -16,9 +16,9 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -72,7 +72,7 @@ type Config struct {
 	Network *protocol.Network
 	Reader  *lend.Reader
 	Pins    PinSource
-	Chain   *follower.Follower
+	Chain   *chainreader.Reader
 	// Accounts lists accounts whose deposit addresses are scanned beside those of the loan book.
 	Accounts []common.Address
 	// MaxFee is the most by which the payees of a payout may together receive less than its value.
@@ -85,7 +85,7 @@ type Config struct {
 type Report struct {
 	// Entries has an entry for each output, ordered by result.
 	Entries []Entry
-	Tip     external.BlockRef
+	Tip     bitcoin.BlockRef
 	// AccountCount is the number of accounts whose deposit addresses were scanned.
 	AccountCount int
 	// IsBookComplete is lend.Book.IsComplete.
@@ -96,7 +96,7 @@ type Report struct {
 type comparison struct {
 	Config
 	*scanner
-	tipHeight external.Height
+	tipHeight bitcoin.Height
 }
 
 // CompareOutputs scans the external chain and compares each output with the loan book.
@@ -106,7 +106,7 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	tip, err := config.Chain.Scan(ctx, new(follower.NewCursor(config.Network.External.Pin())), s)
+	tip, err := config.Chain.Scan(ctx, new(chainreader.NewCursor(config.Network.External.Pin())), s)
 	if err == nil {
 		err = s.anchors.FollowEndAnchors(ctx, config.Pins)
 	}
@@ -178,14 +178,14 @@ func (c comparison) classifyUnspentOutput(ctx context.Context, deposit contracts
 
 func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
 	pinned, err := c.Reader.GetOutput(ctx, lend.GetOutpoint(deposit))
-	status, state := external.Status(pinned.Status), lend.DepositState(deposit.State)
-	isOld := status != external.StatusAbsent && external.Height(pinned.Height) <= c.Network.External.Pin().Height
+	status, state := bitcoin.Status(pinned.Status), lend.DepositState(deposit.State)
+	isOld := status != bitcoin.StatusAbsent && bitcoin.Height(pinned.Height) <= c.Network.External.Pin().Height
 	switch {
 	case err != nil:
 		return 0, err
-	case isOld && status == external.StatusUnspent && state.HasPayout():
+	case isOld && status == bitcoin.StatusUnspent && state.HasPayout():
 		return c.classifyPayout(ctx, deposit, &output{})
-	case isOld && status == external.StatusRecentlySpent && !state.HasPayout():
+	case isOld && status == bitcoin.StatusRecentlySpent && !state.HasPayout():
 		return SpentWithoutPayout, nil
 	case isOld:
 		return Unchecked, nil
@@ -220,12 +220,12 @@ func (c comparison) classifyPayout(ctx context.Context, deposit contracts.Deposi
 }
 
 // findWaitStart returns the external height of the first anchor that covers a local block, or else that of its pin.
-func (c comparison) findWaitStart(ctx context.Context, localHeight uint64) (external.Height, error) {
+func (c comparison) findWaitStart(ctx context.Context, localHeight uint64) (bitcoin.Height, error) {
 	if covering, isAnchored := c.anchors.FindFirstAnchor(protocol.Height(localHeight)); isAnchored {
 		return covering.ExternalHeight, nil
 	}
 	pin, err := c.Pins.GetPin(ctx, pinapi.AtHeight(localHeight))
-	return external.Height(pin.Height), err
+	return bitcoin.Height(pin.Height), err
 }
 
 // classifyPayment requires a single input, or else one output could count for several payouts.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // output is an output of the scanned chain.
@@ -20,10 +20,10 @@ type output struct {
 	value uint64
 	// account owns the deposit address that the output pays, and is zero for any other script.
 	account common.Address
-	height  external.Height
+	height  bitcoin.Height
 	// spend is nil while the output is unspent.
 	spend       *wire.MsgTx
-	spentHeight external.Height
+	spentHeight bitcoin.Height
 }
 
 // scanner collects the credited outputs, all others that pay a known account, and the anchors.
@@ -75,8 +75,8 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 	return s, nil
 }
 
-// ConnectBlock implements follower.Scanner.
-func (s *scanner) ConnectBlock(height external.Height, block *btcutil.Block) {
+// ConnectBlock implements chainreader.Scanner.
+func (s *scanner) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	s.anchors.ConnectBlock(height, block)
 	for _, transaction := range block.Transactions() {
 		for _, input := range transaction.MsgTx().TxIn {
@@ -94,8 +94,8 @@ func (s *scanner) ConnectBlock(height external.Height, block *btcutil.Block) {
 	}
 }
 
-// DisconnectBlocks implements follower.Scanner.
-func (s *scanner) DisconnectBlocks(forkHeight external.Height) {
+// DisconnectBlocks implements chainreader.Scanner.
+func (s *scanner) DisconnectBlocks(forkHeight bitcoin.Height) {
 	s.anchors.DisconnectBlocks(forkHeight)
 	maps.DeleteFunc(s.outputs, func(_ wire.OutPoint, o *output) bool { return o.height > forkHeight })
 	for _, o := range s.outputs {

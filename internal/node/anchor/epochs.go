@@ -1,7 +1,7 @@
 package anchor
 
 import (
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -14,7 +14,7 @@ type Frontier struct {
 	// Epoch is the lowest epoch without an end anchor.
 	Epoch quorum.Epoch
 	// EpochExternalHeight is the external height of the end anchor of the epoch before it.
-	EpochExternalHeight external.Height
+	EpochExternalHeight bitcoin.Height
 }
 
 // GetFrontier returns the frontier of the pinned chain.
@@ -28,12 +28,12 @@ func GetFrontier(storage Reader) Frontier {
 
 // IsRaisedBy reports whether next, at externalHeight, can follow f. No anchor passes an end anchor, so that the
 // external chain has the end of every epoch before the anchors of the following one.
-func (f Frontier) IsRaisedBy(next anchorscript.Anchor, externalHeight external.Height) bool {
+func (f Frontier) IsRaisedBy(next anchorscript.Anchor, externalHeight bitcoin.Height) bool {
 	return next.Height > f.Height && next.Epoch == f.Epoch && externalHeight >= f.EpochExternalHeight
 }
 
 // RaiseTo returns the frontier after next, for which IsRaisedBy holds.
-func (f Frontier) RaiseTo(next anchorscript.Anchor, externalHeight external.Height) Frontier {
+func (f Frontier) RaiseTo(next anchorscript.Anchor, externalHeight bitcoin.Height) Frontier {
 	if f.Height = next.Height; next.IsEnd() {
 		f.Epoch, f.EpochExternalHeight = f.Epoch+1, externalHeight
 	}

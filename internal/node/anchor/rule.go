@@ -18,7 +18,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -49,7 +49,7 @@ type BlockContext struct {
 	Height  protocol.Height
 	Storage Storage
 	// View answers at the block's pin.
-	View external.View
+	View bitcoin.View
 	// GetBlockHash returns the hash of the ancestor at height, which is below Height, or false if
 	// the state no longer holds it.
 	GetBlockHash func(height protocol.Height) (common.Hash, bool)
@@ -150,7 +150,7 @@ func recordConflict(storage Storage, record Record) {
 
 // ApplyReorg marks the accepted anchors above forkHeight as orphaned and lowers the anchored
 // height to that of the last remaining one. It returns their events, newest first.
-func ApplyReorg(storage Storage, forkHeight external.Height) []Event {
+func ApplyReorg(storage Storage, forkHeight bitcoin.Height) []Event {
 	var events []Event
 	var anchoredHeight protocol.Height
 	for index := CountRecords(storage); index > 0; index-- {

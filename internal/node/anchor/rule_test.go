@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
 	"github.com/pinchain/pinchain/internal/node/execution/system/systemtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -122,12 +122,12 @@ func TestAnchorOlderThanStoredHashesIsAccepted(t *testing.T) {
 }
 
 type failingView struct {
-	external.View
+	bitcoin.View
 	err error
 }
 
-func (v failingView) GetOutput(wire.OutPoint) (external.Output, error) {
-	return external.Output{}, v.err
+func (v failingView) GetOutput(wire.OutPoint) (bitcoin.Output, error) {
+	return bitcoin.Output{}, v.err
 }
 
 func TestViewErrorIsNotAFailedClaim(t *testing.T) {
@@ -154,7 +154,7 @@ func TestRuleMatchesNaiveModel(t *testing.T) {
 	type minedAnchor struct {
 		height protocol.Height
 		claim  *protocol.AnchorClaim
-		block  *externaltest.Block
+		block  *bitcointest.Block
 	}
 	fixture := anchortest.NewFixture(t, 1)
 	propertytest.Check(t, func(t *rapid.T) {
@@ -181,7 +181,7 @@ func TestRuleMatchesNaiveModel(t *testing.T) {
 			},
 			"reorg": func(t *rapid.T) {
 				depth := rapid.IntRange(1, min(15, int(h.Tip.Ref.Height))).Draw(t, "depth")
-				forkHeight := h.Tip.Ref.Height - external.Height(depth)
+				forkHeight := h.Tip.Ref.Height - bitcoin.Height(depth)
 				h.ReplaceBlocks(depth)
 				acceptedCount := len(accepted)
 				accepted = slices.DeleteFunc(accepted, isOrphaned)

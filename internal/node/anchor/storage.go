@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -50,9 +50,9 @@ const (
 type Record struct {
 	protocol.Checkpoint
 	Outpoint       wire.OutPoint
-	ExternalHeight external.Height
+	ExternalHeight bitcoin.Height
 	// PinHeight is the height of the pin of the local block that recorded the anchor.
-	PinHeight external.Height
+	PinHeight bitcoin.Height
 	// IsOrphaned reports that a reorg removed an accepted anchor. It is never set on a conflict.
 	IsOrphaned bool
 }
@@ -72,8 +72,8 @@ func getAnchoredEpoch(storage Reader) quorum.Epoch {
 }
 
 // GetEndAnchorHeight returns the external height of the accepted end anchor of epoch on the pinned chain, or false.
-func GetEndAnchorHeight(storage Reader, epoch quorum.Epoch) (external.Height, bool) {
-	return external.Height(loadUint64(storage, deriveEpochEndKey(epoch))), epoch < getAnchoredEpoch(storage)
+func GetEndAnchorHeight(storage Reader, epoch quorum.Epoch) (bitcoin.Height, bool) {
+	return bitcoin.Height(loadUint64(storage, deriveEpochEndKey(epoch))), epoch < getAnchoredEpoch(storage)
 }
 
 // CountRecords returns the number of anchors ever accepted, including orphaned ones.
@@ -166,7 +166,7 @@ func (l recordList) storeRecord(storage Storage, index uint64, record Record) {
 	}
 	storage.Store(l.deriveWordKey(index, summaryWord), summary)
 	storage.Store(l.deriveWordKey(index, blockHashWord), record.BlockHash)
-	storage.Store(l.deriveWordKey(index, txidWord), external.ToDisplayOrder(record.Outpoint.Hash))
+	storage.Store(l.deriveWordKey(index, txidWord), bitcoin.ToDisplayOrder(record.Outpoint.Hash))
 }
 
 func (l recordList) loadRecord(storage Reader, index uint64) Record {
@@ -177,11 +177,11 @@ func (l recordList) loadRecord(storage Reader, index uint64) Record {
 			BlockHash: storage.Load(l.deriveWordKey(index, blockHashWord)),
 		},
 		Outpoint: wire.OutPoint{
-			Hash:  external.FromDisplayOrder(storage.Load(l.deriveWordKey(index, txidWord))),
+			Hash:  bitcoin.FromDisplayOrder(storage.Load(l.deriveWordKey(index, txidWord))),
 			Index: binary.BigEndian.Uint32(summary[8:]),
 		},
-		ExternalHeight: external.Height(binary.BigEndian.Uint32(summary[12:])),
-		PinHeight:      external.Height(binary.BigEndian.Uint32(summary[16:])),
+		ExternalHeight: bitcoin.Height(binary.BigEndian.Uint32(summary[12:])),
+		PinHeight:      bitcoin.Height(binary.BigEndian.Uint32(summary[16:])),
 		IsOrphaned:     summary[20] != 0,
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/bodyexchange"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -24,9 +24,9 @@ var replyCostLimit = costtest.Limit{BaseBytes: 256 << 10, BytesPerInputByte: 16}
 // FuzzFetchBlock lets the only peer reply with arbitrary bytes.
 func FuzzFetchBlock(f *testing.F) {
 	const emptyTransactionCount, emptyTransactionBytes = 60_000, 10
-	chain := externaltest.NewChain(8)
+	chain := bitcointest.NewChain(8)
 	block := chain.MineEmptyBlocks(chain.Genesis, 1)
-	valid := externaltest.EncodeBlock(block.MsgBlock)
+	valid := bitcointest.EncodeBlock(block.MsgBlock)
 	f.Add(valid)
 	f.Add(slices.Concat(valid[:wire.MaxBlockHeaderPayload], binary.LittleEndian.AppendUint16([]byte{0xfd}, emptyTransactionCount),
 		make([]byte, emptyTransactionCount*emptyTransactionBytes)))

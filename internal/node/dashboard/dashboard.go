@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"

@@ -19,8 +19,8 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -42,7 +42,7 @@ type syncingNode struct {
 
 func (n *syncingNode) GetStatus() pinapi.NodeStatus {
 	n.callCount.Add(1)
-	return pinapi.NodeStatus{Syncing: true, Pin: pinapi.Pin{ExternalBlock: pinapi.ExternalBlock{Hash: external.ToDisplayOrder(*chaincfg.RegressionNetParams.GenesisHash)}}}
+	return pinapi.NodeStatus{Syncing: true, Pin: pinapi.Pin{ExternalBlock: pinapi.ExternalBlock{Hash: bitcoin.ToDisplayOrder(*chaincfg.RegressionNetParams.GenesisHash)}}}
 }
 
 // handlerTransport passes on the context of a call, as the in-process connection of a node does.

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -59,14 +59,14 @@ type validator struct {
 	Name  string         `json:"name"`
 	State validatorState `json:"state"`
 	// BranchIndex is meaningful only with stateFollowing, and TipHeight also with stateBehind and stateTrailing.
-	BranchIndex int             `json:"branchIndex"`
-	TipHeight   external.Height `json:"tipHeight"`
+	BranchIndex int            `json:"branchIndex"`
+	TipHeight   bitcoin.Height `json:"tipHeight"`
 }
 
 // forkGraph selects the part of the header tree that the page draws.
 type forkGraph struct {
 	tree           *headertree.Tree
-	observerHeight external.Height
+	observerHeight bitcoin.Height
 	// pin is nil until the observer has its header.
 	pin *headertree.Node
 	// tips and forks have one entry for each branch. The first fork is nil.
@@ -104,7 +104,7 @@ func compareHighestFirst(a, b *headertree.Node) int {
 }
 
 func (g *forkGraph) getNode(displayHash common.Hash) *headertree.Node {
-	return g.tree.Get(external.FromDisplayOrder(displayHash))
+	return g.tree.Get(bitcoin.FromDisplayOrder(displayHash))
 }
 
 func (g *forkGraph) isBehindPin(node *headertree.Node) bool {
@@ -149,16 +149,16 @@ func (g *forkGraph) addAnchors(anchors []pinapi.Anchor, reorgs []pinapi.Reorg) {
 			}
 			descendant = g.getNode(reorgs[index].OldPin.Hash)
 		}
-		if descendant != nil && external.Height(anchor.ExternalHeight) <= descendant.Height() {
-			g.anchorByHash[descendant.Ancestor(external.Height(anchor.ExternalHeight)).Hash()] = &anchor
+		if descendant != nil && bitcoin.Height(anchor.ExternalHeight) <= descendant.Height() {
+			g.anchorByHash[descendant.Ancestor(bitcoin.Height(anchor.ExternalHeight)).Hash()] = &anchor
 		}
 	}
 }
 
 // selectHeights returns the heights to draw, in ascending order.
-func (g *forkGraph) selectHeights() []external.Height {
-	isSelected := make(map[external.Height]bool)
-	selectRange := func(lastHeight, count external.Height) {
+func (g *forkGraph) selectHeights() []bitcoin.Height {
+	isSelected := make(map[bitcoin.Height]bool)
+	selectRange := func(lastHeight, count bitcoin.Height) {
 		for offset := range min(count, lastHeight+1) {
 			isSelected[lastHeight-offset] = true
 		}
@@ -179,7 +179,7 @@ func (g *forkGraph) selectHeights() []external.Height {
 func (g *forkGraph) listBranches() []branch {
 	heights, branches := g.selectHeights(), make([]branch, len(g.tips))
 	for index, tip := range g.tips {
-		firstHeight := external.Height(0)
+		firstHeight := bitcoin.Height(0)
 		if fork := g.forks[index]; fork != nil {
 			branches[index].Fork, firstHeight = new(convertNode(fork)), fork.Height()+1
 		}
@@ -201,7 +201,7 @@ func (g *forkGraph) describeBlock(node *headertree.Node) block {
 }
 
 func convertNode(node *headertree.Node) pinapi.ExternalBlock {
-	return pinapi.ExternalBlock{Height: uint32(node.Height()), Hash: external.ToDisplayOrder(node.Hash())}
+	return pinapi.ExternalBlock{Height: uint32(node.Height()), Hash: bitcoin.ToDisplayOrder(node.Hash())}
 }
 
 func (g *forkGraph) classifyValidators(names []string, validatorTips []*headertree.Node, connected []quorum.ValidatorIndex) []validator {
@@ -220,7 +220,7 @@ func (g *forkGraph) classifyValidators(names []string, validatorTips []*headertr
 		}
 		validators[index] = entry
 	}
-	var highestTips [maxBranches]external.Height
+	var highestTips [maxBranches]bitcoin.Height
 	for _, entry := range validators {
 		if entry.State == stateFollowing {
 			highestTips[entry.BranchIndex] = max(highestTips[entry.BranchIndex], entry.TipHeight)

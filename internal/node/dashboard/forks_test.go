@@ -9,9 +9,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -19,11 +19,11 @@ import (
 type testTree struct {
 	*headertree.Tree
 	t     require.TestingT
-	chain *externaltest.Chain
+	chain *bitcointest.Chain
 }
 
 func newTestTree(t require.TestingT) testTree {
-	return testTree{headertree.New(&chaincfg.RegressionNetParams), t, externaltest.NewChain(1024)}
+	return testTree{headertree.New(&chaincfg.RegressionNetParams), t, bitcointest.NewChain(1024)}
 }
 
 func (tree testTree) extendBranch(parent *headertree.Node, count int) *headertree.Node {
@@ -78,7 +78,7 @@ func TestBranchesOfAnyTreeAreBoundedDisjointAndConnected(t *testing.T) {
 		tips := []*headertree.Node{tree.Genesis()}
 		drawNode := func() *headertree.Node {
 			tip := tips[rapid.IntRange(0, len(tips)-1).Draw(t, "tip index")]
-			return tip.Ancestor(tip.Height() - external.Height(rapid.IntRange(0, int(tip.Height())).Draw(t, "depth")))
+			return tip.Ancestor(tip.Height() - bitcoin.Height(rapid.IntRange(0, int(tip.Height())).Draw(t, "depth")))
 		}
 		for range rapid.IntRange(0, 12).Draw(t, "branch count") {
 			tips = append(tips, tree.extendBranch(drawNode(), rapid.IntRange(1, 40).Draw(t, "length")))

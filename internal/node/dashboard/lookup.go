@@ -14,8 +14,8 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // maxQueryBytes is above the length of an outpoint, the longest valid query.
@@ -108,7 +108,7 @@ func (s *server) lookUpOutput(ctx context.Context, query string) (*lookupResult,
 	if err != nil {
 		return nil, queryError{http.StatusBadRequest, err.Error()}
 	}
-	answer, err := s.Client.GetOutputs(ctx, []pinapi.Outpoint{{Txid: external.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}}, pinapi.AtLatest())
+	answer, err := s.Client.GetOutputs(ctx, []pinapi.Outpoint{{Txid: bitcoin.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}}, pinapi.AtLatest())
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -20,7 +20,7 @@ const (
 // overview is the reply of /api/overview. assets/types.js mirrors it.
 type overview struct {
 	Version           string            `json:"version"`
-	ExternalNetwork   external.Network  `json:"externalNetwork"`
+	ExternalNetwork   bitcoin.Network   `json:"externalNetwork"`
 	Quorum            int               `json:"quorum"`
 	PinLag            uint32            `json:"pinLag"`
 	ConfirmationDepth uint32            `json:"confirmationDepth"`
@@ -100,7 +100,7 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 	connected := s.ListConnectedPeers()
 	if self := status.ValidatorIndex; self >= 0 {
 		connected = append(connected, quorum.ValidatorIndex(self))
-		tips[self] = s.Headers.Get(external.FromDisplayOrder(status.ObserverTip.Hash))
+		tips[self] = s.Headers.Get(bitcoin.FromDisplayOrder(status.ObserverTip.Hash))
 	}
 	graph := newForkGraph(s.Headers, status.ObserverTip, result.Status.Pin.ExternalBlock, tips)
 	graph.addAnchors(anchors, result.Reorgs)

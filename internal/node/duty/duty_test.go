@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -81,7 +81,7 @@ func TestWaitStartsAtTheFirstReportWhichIsRepeatedForANewLeader(t *testing.T) {
 
 func TestProposedDutyIsNotReported(t *testing.T) {
 	h := newHarness()
-	h.pins.AvailableHeight, h.proposal.Pin.Height, h.isStalled = 5, external.Height(5), true
+	h.pins.AvailableHeight, h.proposal.Pin.Height, h.isStalled = 5, bitcoin.Height(5), true
 	require.Zero(t, h.pollUntil(time.Second).Wait)
 	require.Empty(t, h.pins.recipients)
 }

@@ -17,12 +17,12 @@ import (
 	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -62,7 +62,7 @@ func compileBatchQuery(pushID *program.Program) []byte {
 }
 
 // indexOutputs returns a view source on a real output index, its pin, and the ids of its outputs.
-func indexOutputs(b *testing.B, chain *externaltest.Chain) (viewsFunc, *externaltest.Block, [][32]byte) {
+func indexOutputs(b *testing.B, chain *bitcointest.Chain) (viewsFunc, *bitcointest.Block, [][32]byte) {
 	headers := headertree.New(chain.Params)
 	index, err := outputindex.Open(outputindex.Config{
 		Directory: b.TempDir(), SpentWindow: 1024, Params: chain.Params, Headers: headers, Logger: slog.New(slog.DiscardHandler),
@@ -74,15 +74,15 @@ func indexOutputs(b *testing.B, chain *externaltest.Chain) (viewsFunc, *external
 		pin = chain.MineBlock(pin)
 		body := pin.Copy()
 		for range 4000 {
-			transaction := externaltest.NewTransaction(nil, externaltest.NewOutput(int64(len(ids))), externaltest.NewOutput(1))
+			transaction := bitcointest.NewTransaction(nil, bitcointest.NewOutput(int64(len(ids))), bitcointest.NewOutput(1))
 			body.Transactions = append(body.Transactions, transaction)
-			ids = append(ids, external.NewOutputID(externaltest.GetOutpoint(transaction, 0)), external.NewOutputID(externaltest.GetOutpoint(transaction, 1)))
+			ids = append(ids, bitcoin.NewOutputID(bitcointest.GetOutpoint(transaction, 0)), bitcoin.NewOutputID(bitcointest.GetOutpoint(transaction, 1)))
 		}
 		nodes, err := headers.AddHeaders([]wire.BlockHeader{pin.Header})
 		require.NoError(b, err)
-		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(nodes[0], externaltest.ParseBlock(body)), outputindex.Certified))
+		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(nodes[0], bitcointest.ParseBlock(body)), outputindex.Certified))
 	}
-	return func(_ context.Context, hash chainhash.Hash) (external.View, error) {
+	return func(_ context.Context, hash chainhash.Hash) (bitcoin.View, error) {
 		return index.GetView(headers.Get(hash))
 	}, pin, ids
 }
@@ -122,7 +122,7 @@ func packAudit(count uint64) []byte {
 // BenchmarkExecute times blocks of queries and storage accesses in a large state, on one thread, as if all their transactions conflicted. Keys
 // are uniformly random. One iteration is one block.
 func BenchmarkExecute(b *testing.B) {
-	chain := externaltest.NewChain(1024)
+	chain := bitcointest.NewChain(1024)
 	views, pin, ids := indexOutputs(b, chain)
 	var senders []*executiontest.Account
 	h := executiontest.NewHarness(b, func(genesis *protocol.Genesis) {

@@ -20,10 +20,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -41,9 +41,9 @@ const (
 // Views supplies the view of the external chain at a pin.
 type Views interface {
 	// WaitView blocks until the view at a certified pin is available, or until ctx ends.
-	WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error)
+	WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error)
 	// GetView never blocks. It returns errkind.ErrUnavailable for a view that is not available.
-	GetView(pinHash chainhash.Hash) (external.View, error)
+	GetView(pinHash chainhash.Hash) (bitcoin.View, error)
 }
 
 // Config configures a Chain.

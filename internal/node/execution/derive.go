@@ -13,10 +13,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -36,7 +36,7 @@ type processor struct {
 	workers sync.WaitGroup
 }
 
-func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view external.View) environment {
+func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view bitcoin.View) environment {
 	return environment{rules: rules, chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view, spentWindow: p.network.External.SpentWindow}
 }
 
@@ -47,7 +47,7 @@ func newHeader(network *protocol.Network, payload *protocol.SealedPayload) *type
 		Time:             payload.Timestamp.Seconds(),
 		GasLimit:         network.Limits.Gas,
 		MixDigest:        payload.Hash,
-		ParentBeaconRoot: new(common.Hash(external.ToDisplayOrder(payload.Pin.Hash))),
+		ParentBeaconRoot: new(common.Hash(bitcoin.ToDisplayOrder(payload.Pin.Hash))),
 		Difficulty:       new(big.Int),
 		BlobGasUsed:      new(uint64),
 		ExcessBlobGas:    new(uint64),

@@ -26,13 +26,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -226,11 +226,11 @@ func (g *workloadGenerator) generateTransactions(t *rapid.T, nonces map[common.A
 }
 
 // checksumView answers a query by id with the id's checksum as value, so that the query digest covers stored ids.
-type checksumView struct{ external.View }
+type checksumView struct{ bitcoin.View }
 
-func (checksumView) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
+func (checksumView) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Output) error {
 	for index, id := range ids {
-		outputs[index] = external.Output{Status: external.StatusUnspent, Value: uint64(crc32.ChecksumIEEE(id[:])) << index}
+		outputs[index] = bitcoin.Output{Status: bitcoin.StatusUnspent, Value: uint64(crc32.ChecksumIEEE(id[:])) << index}
 	}
 	return nil
 }
@@ -250,7 +250,7 @@ func TestSerialAndParallelExecutionMatchGoEthereum(t *testing.T) {
 		generator, network := newWorkloadGenerator(h, rapid.Uint64Min(1<<32).Draw(t, "seed"))
 		config := h.Config
 		config.Network = network
-		config.Views = viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+		config.Views = viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 			view, err := h.Config.Views.GetView(pinHash)
 			return checksumView{view}, err
 		})

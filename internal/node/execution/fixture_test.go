@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -67,33 +67,33 @@ func newReplica(t *testing.T, views execution.Views) *executiontest.Harness {
 }
 
 // viewsFunc implements execution.Views.
-type viewsFunc func(ctx context.Context, pinHash chainhash.Hash) (external.View, error)
+type viewsFunc func(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error)
 
-func (f viewsFunc) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+func (f viewsFunc) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	return f(ctx, pinHash)
 }
 
-func (f viewsFunc) GetView(pinHash chainhash.Hash) (external.View, error) {
+func (f viewsFunc) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	return f(context.Background(), pinHash)
 }
 
 // absentView answers every query by id with ABSENT, or fails it with err.
 type absentView struct {
-	external.View
+	bitcoin.View
 	err error
 }
 
-func (v absentView) GetOutputsByID([]external.OutputID, []external.Output) error { return v.err }
+func (v absentView) GetOutputsByID([]bitcoin.OutputID, []bitcoin.Output) error { return v.err }
 
-func newAbsentViews(chain *externaltest.Chain, lookupErr error) execution.Views {
-	return viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+func newAbsentViews(chain *bitcointest.Chain, lookupErr error) execution.Views {
+	return viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		view, err := chain.GetView(pinHash)
 		return absentView{view, lookupErr}, err
 	})
 }
 
-func packCoinbaseQuery(block *externaltest.Block) []byte {
-	return binding.PackGetOutputById(external.NewOutputID(externaltest.GetOutpoint(block.Transactions[0], 0)))
+func packCoinbaseQuery(block *bitcointest.Block) []byte {
+	return binding.PackGetOutputById(bitcoin.NewOutputID(bitcointest.GetOutpoint(block.Transactions[0], 0)))
 }
 
 // newTransfer returns a valid first transaction of a funded account, after applying edit.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -20,7 +20,7 @@ import (
 func TestSpeculationRunsOnSpeculativeAndQueuedParentsAndIsReused(t *testing.T) {
 	h := newHarness(t)
 	executions := make(chan struct{}, 16)
-	replica := newReplica(t, viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+	replica := newReplica(t, viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		executions <- struct{}{}
 		return h.External.GetView(pinHash)
 	}))
@@ -54,7 +54,7 @@ func TestFinalizationCancelsBlockedCompetitors(t *testing.T) {
 	h := newHarness(t)
 	unavailablePin := h.External.MineBlock(h.External.Genesis)
 	started, canceled := make(chan struct{}, 16), make(chan struct{}, 16)
-	replica := newReplica(t, viewsFunc(func(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+	replica := newReplica(t, viewsFunc(func(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		if pinHash != unavailablePin.Ref.Hash {
 			return h.External.GetView(pinHash)
 		}
@@ -85,7 +85,7 @@ func drawPayload(t *rapid.T, h *executiontest.Harness, parent *protocol.SealedPa
 	query := packCoinbaseQuery(pin)
 	if rapid.IntRange(0, 3).Draw(t, "pin move") == 3 {
 		depth := rapid.IntRange(0, min(7, int(pin.Ref.Height))).Draw(t, "reorg depth")
-		pin = h.External.MineEmptyBlocks(pin.Ancestor(pin.Ref.Height-external.Height(depth)), depth+1)
+		pin = h.External.MineEmptyBlocks(pin.Ancestor(pin.Ref.Height-bitcoin.Height(depth)), depth+1)
 	}
 	var transactions [][]byte
 	for _, account := range h.Accounts[:rapid.IntRange(0, 4).Draw(t, "sender count")] {
@@ -98,7 +98,7 @@ func drawPayload(t *rapid.T, h *executiontest.Harness, parent *protocol.SealedPa
 }
 
 type countedView struct {
-	external.View
+	bitcoin.View
 	openCount *atomic.Int64
 }
 
@@ -110,7 +110,7 @@ func TestBlocksDoNotDependOnSpeculationOrRestarts(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	var openViewCount atomic.Int64
-	replica := newReplica(t, viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (external.View, error) {
+	replica := newReplica(t, viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		openViewCount.Add(1)
 		view, err := h.External.GetView(pinHash)
 		return countedView{view, &openViewCount}, err

@@ -8,12 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
@@ -38,15 +38,15 @@ func TestReorgIsRecordedBeforeUserTransactions(t *testing.T) {
 	oldPin := h.External.MineEmptyBlocks(h.External.Genesis, 10)
 	h.ExecuteBlock(oldPin)
 	for index, depth := range []int{1, 5, 6, 13} {
-		fork := oldPin.Ancestor(oldPin.Ref.Height - external.Height(depth))
+		fork := oldPin.Ancestor(oldPin.Ref.Height - bitcoin.Height(depth))
 		newPin := h.External.MineEmptyBlocks(fork, depth+1)
 		block := h.ExecuteBlock(newPin, h.SignCall(h.Accounts[0], &queryLogger, binding.PackGetReorg(uint64(index))))
 
 		expected := contracts.IExternalChainReorg{
 			LocalHeight: block.NumberU64(), Depth: uint32(depth), Deep: depth >= 6,
-			OldPinHash: external.ToDisplayOrder(oldPin.Ref.Hash), OldPinHeight: uint32(oldPin.Ref.Height),
-			NewPinHash: external.ToDisplayOrder(newPin.Ref.Hash), NewPinHeight: uint32(newPin.Ref.Height),
-			ForkHash: external.ToDisplayOrder(fork.Ref.Hash), ForkHeight: uint32(fork.Ref.Height),
+			OldPinHash: bitcoin.ToDisplayOrder(oldPin.Ref.Hash), OldPinHeight: uint32(oldPin.Ref.Height),
+			NewPinHash: bitcoin.ToDisplayOrder(newPin.Ref.Hash), NewPinHeight: uint32(newPin.Ref.Height),
+			ForkHash: bitcoin.ToDisplayOrder(fork.Ref.Hash), ForkHeight: uint32(fork.Ref.Height),
 		}
 		systemLog, userLog := block.Receipts[0].Logs[0], block.Receipts[1].Logs[0]
 		event, err := binding.UnpackExternalReorgEvent(systemLog)
@@ -78,14 +78,14 @@ func TestSystemTransactionIsValidlySignedAndCannotBeReplayed(t *testing.T) {
 }
 
 // mineAnchor mines a child of parent that anchors checkpoint, and returns it with the claim.
-func mineAnchor(h *executiontest.Harness, parent *externaltest.Block, checkpoint protocol.Checkpoint) (*externaltest.Block, *protocol.AnchorClaim) {
+func mineAnchor(h *executiontest.Harness, parent *bitcointest.Block, checkpoint protocol.Checkpoint) (*bitcointest.Block, *protocol.AnchorClaim) {
 	certificate := h.SignCertificate(checkpoint.Statement(), h.Network.ValidatorSet.Quorum())
 	script := anchorscript.NewCodec(h.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate})
 	transaction := h.External.NewPayment(parent, wire.NewTxOut(0, script))
-	return h.External.MineBlock(parent, transaction), &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+	return h.External.MineBlock(parent, transaction), &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: script}
 }
 
-func executeClaim(h *executiontest.Harness, pin *externaltest.Block, claim *protocol.AnchorClaim) *execution.Block {
+func executeClaim(h *executiontest.Harness, pin *bitcointest.Block, claim *protocol.AnchorClaim) *execution.Block {
 	payload := h.NewPayload(h.GetHeadPayload(), pin)
 	payload.AnchorClaim = claim
 	return h.ExecutePayload(payload.Seal())
@@ -103,7 +103,7 @@ func TestSuperfinalHeightSurvivesOrphanedAnchor(t *testing.T) {
 	accepted, err := binding.UnpackAnchorAcceptedEvent(log)
 	require.NoError(t, err)
 	require.Equal(t, &contracts.IExternalChainAnchorAccepted{
-		LocalHeight: 1, BlockHash: anchored.Hash(), Txid: external.ToDisplayOrder(claim.Outpoint.Hash), ExternalHeight: 101, Raw: log,
+		LocalHeight: 1, BlockHash: anchored.Hash(), Txid: bitcoin.ToDisplayOrder(claim.Outpoint.Hash), ExternalHeight: 101, Raw: log,
 	}, accepted)
 
 	logs := h.ExecuteBlock(h.External.MineEmptyBlocks(fork, 7)).Receipts[0].Logs

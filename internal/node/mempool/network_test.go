@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -84,7 +84,7 @@ func newTestNetwork(t testing.TB, validatorCount int) *testNetwork {
 func newTestNetworkWithInterval(t testing.TB, validatorCount int, interval time.Duration) *testNetwork {
 	n := &testNetwork{t: t, blockInterval: interval, now: time.UnixMilli(1_700_000_000_000), maxWaits: make([]time.Duration, validatorCount)}
 	set, _ := quorumtest.NewSet(validatorCount)
-	genesis := protocol.NewGenesis(1, n.getTimestamp(), external.Regtest, externaltest.NewChain(0).Genesis.Ref, nil)
+	genesis := protocol.NewGenesis(1, n.getTimestamp(), bitcoin.Regtest, bitcointest.NewChain(0).Genesis.Ref, nil)
 	n.network = &protocol.Network{Genesis: *genesis, ValidatorSet: set}
 	n.ledger, n.tip, n.finalized = mempooltest.NewLedger(n.network), n.network.GenesisPayload(), n.network.GenesisPayload()
 	for self := range quorum.ValidatorIndex(validatorCount) {

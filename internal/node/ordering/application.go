@@ -17,8 +17,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -46,7 +46,7 @@ type Pins interface {
 
 // Anchors selects the anchor that a proposal claims.
 type Anchors interface {
-	SelectClaim(parent *protocol.SealedPayload, pin external.BlockRef) *protocol.AnchorClaim
+	SelectClaim(parent *protocol.SealedPayload, pin bitcoin.BlockRef) *protocol.AnchorClaim
 }
 
 // Mempool selects the transactions of a proposal, and learns which ones are already ordered.

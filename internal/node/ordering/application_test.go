@@ -12,8 +12,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -37,7 +37,7 @@ func (*fakeServices) AddPinHeaders(*protocol.Payload) error { return nil }
 
 func (f *fakeServices) StorePin(*protocol.Payload) error { return f.pinErr }
 
-func (*fakeServices) SelectClaim(*protocol.SealedPayload, external.BlockRef) *protocol.AnchorClaim {
+func (*fakeServices) SelectClaim(*protocol.SealedPayload, bitcoin.BlockRef) *protocol.AnchorClaim {
 	return nil
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"

@@ -6,16 +6,16 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
 // buildTree returns a tree that has only the chain of block, and the node of block.
-func buildTree(t testing.TB, block *externaltest.Block) (*headertree.Tree, *headertree.Node) {
+func buildTree(t testing.TB, block *bitcointest.Block) (*headertree.Tree, *headertree.Node) {
 	tree := headertree.New(&chaincfg.RegressionNetParams)
 	_, err := tree.AddHeaders(block.ListHeadersAbove(0))
 	require.NoError(t, err)
@@ -23,11 +23,11 @@ func buildTree(t testing.TB, block *externaltest.Block) (*headertree.Tree, *head
 }
 
 func TestTipOfAnyBranchIsReportedAndNotStored(t *testing.T) {
-	chain := externaltest.NewChain(8)
+	chain := bitcointest.NewChain(8)
 	fork := chain.MineEmptyBlocks(chain.Genesis, 50)
 	own := chain.MineEmptyBlocks(fork, 30)
 	tree, ownTip := buildTree(t, own)
-	fetchTip := func(block *externaltest.Block) (*headertree.Node, error) {
+	fetchTip := func(block *bitcointest.Block) (*headertree.Node, error) {
 		peerTree, peerTip := buildTree(t, block)
 		encoding, err := buildReply(peerTree, peerTip, protocol.MustEncodeRLP(peers.BuildLocator(ownTip)))
 		require.NoError(t, err)
@@ -35,7 +35,7 @@ func TestTipOfAnyBranchIsReportedAndNotStored(t *testing.T) {
 		return verifyReply(tree, encoding)
 	}
 	longest := chain.MineEmptyBlocks(own, maxHeaders)
-	for name, block := range map[string]*externaltest.Block{"equal": own, "ancestor": fork, "fork": chain.MineEmptyBlocks(fork, 4), "descendant": longest} {
+	for name, block := range map[string]*bitcointest.Block{"equal": own, "ancestor": fork, "fork": chain.MineEmptyBlocks(fork, 4), "descendant": longest} {
 		tip, err := fetchTip(block)
 		require.NoError(t, err, name)
 		require.True(t, tip.Ref().Equal(block.Ref), name)
@@ -46,7 +46,7 @@ func TestTipOfAnyBranchIsReportedAndNotStored(t *testing.T) {
 }
 
 func FuzzRequestAndReply(f *testing.F) {
-	chain := externaltest.NewChain(8)
+	chain := bitcointest.NewChain(8)
 	tree, tip := buildTree(f, chain.MineEmptyBlocks(chain.Genesis, 2))
 	peerTree, peerTip := buildTree(f, chain.MineEmptyBlocks(chain.Genesis, 2))
 	request := protocol.MustEncodeRLP(peers.BuildLocator(tip))

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -70,7 +70,7 @@ func (a *Attester) Attest(finalized protocol.PayloadHeader, tip *headertree.Node
 		ownVotes, newVotes = append(ownVotes, vote), append(newVotes, vote)
 	}
 	if count := len(successors); count > 0 {
-		last := tip.Ancestor(successors[min(count, maxAttestedHeaders)-1].Height() + external.Height(a.network.External.PinLag))
+		last := tip.Ancestor(successors[min(count, maxAttestedHeaders)-1].Height() + bitcoin.Height(a.network.External.PinLag))
 		ownVotes[count-1].Headers = encodePath(successors[0].Parent(), last)
 		if len(newVotes) > 0 {
 			newVotes[len(newVotes)-1].Headers = ownVotes[count-1].Headers
@@ -103,7 +103,7 @@ func (a *Attester) AddVote(signer quorum.ValidatorIndex, vote Vote) bool {
 // pin_lag below tip, and validators with different tips on one chain select the same ones.
 func (a *Attester) listSuccessors(pin protocol.Pin, tip *headertree.Node) []*headertree.Node {
 	candidateCount := int(tip.Height()) - int(a.network.External.PinLag) - int(pin.Height)
-	getCandidate := func(index int) *headertree.Node { return tip.Ancestor(pin.Height + 1 + external.Height(index)) }
+	getCandidate := func(index int) *headertree.Node { return tip.Ancestor(pin.Height + 1 + bitcoin.Height(index)) }
 	first := sort.Search(candidateCount, func(index int) bool { return getCandidate(index).Ref().IsSuccessorOf(pin.BlockRef) })
 	span := max(maxAttestedHeaders, min(maxAttestedSpan, int(a.network.External.SpentWindow-a.network.External.ConfirmationDepth)))
 	var successors []*headertree.Node

@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -123,7 +123,7 @@ func (a *Attester) resolveHeaders(c *Candidate, tip *headertree.Node) bool {
 func (a *Attester) findHeaders(hash chainhash.Hash, tip *headertree.Node) (pinned, last *headertree.Node) {
 	pinLag := a.network.External.PinLag
 	if node := a.tree.Get(hash); node != nil && tip.Contains(node) {
-		if last := tip.Ancestor(node.Height() + external.Height(pinLag)); last != nil {
+		if last := tip.Ancestor(node.Height() + bitcoin.Height(pinLag)); last != nil {
 			return node, last
 		}
 	}

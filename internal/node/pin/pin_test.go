@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -26,7 +26,7 @@ import (
 type cluster struct {
 	*protocoltest.Fixture
 	t         require.TestingT
-	chain     *externaltest.Chain
+	chain     *bitcointest.Chain
 	tree      *headertree.Tree
 	attesters []*Attester
 	tips      []*headertree.Node
@@ -35,7 +35,7 @@ type cluster struct {
 
 func newCluster(t require.TestingT, fixture *protocoltest.Fixture) *cluster {
 	c := &cluster{
-		Fixture: fixture, t: t, chain: externaltest.NewChain(fixture.Network.External.SpentWindow),
+		Fixture: fixture, t: t, chain: bitcointest.NewChain(fixture.Network.External.SpentWindow),
 		tree: headertree.New(fixture.Network.ExternalParams), finalized: fixture.Network.GenesisPayload(),
 	}
 	for _, signer := range fixture.Signers {
@@ -104,7 +104,7 @@ func newPinnedCluster(t *testing.T, validatorCount int) (*cluster, *headertree.N
 func TestReorgIsVisibleOnlyBelowTheLag(t *testing.T) {
 	for removedCount, expectedReorgCount := range map[int]uint64{1: 0, 3: 0, 4: 1, 8: 1, 9: 1, 20: 1} {
 		c, oldTip := newPinnedCluster(t, 4)
-		fork := oldTip.Ancestor(20 - external.Height(removedCount))
+		fork := oldTip.Ancestor(20 - bitcoin.Height(removedCount))
 		newTip := c.mineBlocks(fork, removedCount+1)
 		c.setTips(0, newTip)
 		require.Equal(t, getLaggedPin(newTip, expectedReorgCount), c.finalizeBlock(0))
@@ -152,7 +152,7 @@ func mineRetargetBranch(t *testing.T, tree *headertree.Tree, count int, spacing 
 }
 
 func TestPinWaitsForTheHeightOfAShorterHeavierBranch(t *testing.T) {
-	c := newCluster(t, protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.External.Network = external.Retarget }))
+	c := newCluster(t, protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.External.Network = bitcoin.Retarget }))
 	lightTip, heavyTip := mineRetargetBranch(t, c.tree, 16, time.Minute), mineRetargetBranch(t, c.tree, 17, time.Second/2+time.Millisecond)
 	c.setTips(0, lightTip)
 	lightPin := c.finalizeBlock(0)
@@ -170,7 +170,7 @@ func TestPinWaitsForTheHeightOfAShorterHeavierBranch(t *testing.T) {
 func TestLongStallClearsInBoundedSteps(t *testing.T) {
 	c, tip := newPinnedCluster(t, 4)
 	c.setTips(0, c.mineBlocks(tip, 70))
-	for _, expectedHeight := range []external.Height{17 + 64, 87, 87} {
+	for _, expectedHeight := range []bitcoin.Height{17 + 64, 87, 87} {
 		require.Equal(t, expectedHeight, c.finalizeBlock(0).Height)
 	}
 }
@@ -266,7 +266,7 @@ func TestPinIsMonotonicAndRecoversAfterRandomSplits(t *testing.T) {
 		for range 5 {
 			base := c.tips[drawValidator()]
 			depth := rapid.IntRange(0, int(base.Height())).Draw(t, "depth")
-			tip := c.mineBlocks(base.Ancestor(base.Height()-external.Height(depth)), depth+rapid.IntRange(1, 4).Draw(t, "lead"))
+			tip := c.mineBlocks(base.Ancestor(base.Height()-bitcoin.Height(depth)), depth+rapid.IntRange(1, 4).Draw(t, "lead"))
 			if tip.HasMoreWork(highestTip) {
 				highestTip = tip
 			}
@@ -290,7 +290,7 @@ func BenchmarkVerify(b *testing.B) {
 			c := newCluster(b, fixture)
 			oldTip := c.mineBlocks(c.tree.Genesis(), 1010)
 			c.finalized.Pin = getLaggedPin(oldTip, 0)
-			c.setTips(0, c.mineBlocks(oldTip.Ancestor(oldTip.Height()-external.Height(removedCount)), removedCount+1))
+			c.setTips(0, c.mineBlocks(oldTip.Ancestor(oldTip.Height()-bitcoin.Height(removedCount)), removedCount+1))
 			c.exchangeVotes()
 			payload := c.proposePayload(0, time.Second)
 			require.NotNil(b, payload.PinProof)
@@ -309,7 +309,7 @@ func TestPinRecoversFromALongStallInFewMoves(t *testing.T) {
 	c, tip := newPinnedCluster(t, 4)
 	tip = c.mineBlocks(tip, stallLength)
 	for index := range c.tips {
-		c.tips[index] = tip.Ancestor(tip.Height() - external.Height(index))
+		c.tips[index] = tip.Ancestor(tip.Height() - bitcoin.Height(index))
 	}
 	for move := range maxMoveCount {
 		c.finalizeBlock(move % len(c.tips))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"

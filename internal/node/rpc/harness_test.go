@@ -22,10 +22,10 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
@@ -91,7 +91,7 @@ func (*testNode) CertifyAncestor(protocol.Height) (protocol.CertifiedCheckpoint,
 	panic("testNode has no earlier epoch")
 }
 
-func (n *testNode) GetView(pinHash chainhash.Hash) (external.View, error) {
+func (n *testNode) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	if err := n.viewError.Load(); err != nil {
 		return nil, err
 	}

@@ -8,10 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -110,7 +110,7 @@ func (s *Server) serveAnchors(ctx context.Context, firstIndex, count uint64,
 			Index:          index,
 			LocalHeight:    uint64(record.Height),
 			BlockHash:      record.BlockHash,
-			Outpoint:       pinapi.Outpoint{Txid: external.ToDisplayOrder(record.Outpoint.Hash), Vout: record.Outpoint.Index},
+			Outpoint:       pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(record.Outpoint.Hash), Vout: record.Outpoint.Index},
 			ExternalHeight: uint32(record.ExternalHeight),
 			Orphaned:       record.IsOrphaned,
 		}

@@ -12,21 +12,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // GetMerkleProof implements pin_getMerkleProof.
 func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height uint32, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveView(ctx, getOrZero(id), func(_ protocol.PayloadHeader, view external.View) (any, error) {
-		header, isPinned := view.GetHeader(external.Height(height))
+	return api.server.serveView(ctx, getOrZero(id), func(_ protocol.PayloadHeader, view bitcoin.View) (any, error) {
+		header, isPinned := view.GetHeader(bitcoin.Height(height))
 		if !isPinned {
 			return nil, errNullResult
 		}
 		body, err := api.server.config.Observer.GetRawBlock(header.BlockHash())
-		if errors.Is(err, errkind.ErrUnavailable) && !api.server.config.Observer.ExpectsPinnedBody(external.Height(height)) {
+		if errors.Is(err, errkind.ErrUnavailable) && !api.server.config.Observer.ExpectsPinnedBody(bitcoin.Height(height)) {
 			return nil, newError(codeRefused, "this node does not hold the body of external block %d", height)
 		} else if err != nil {
 			return nil, err
@@ -36,7 +36,7 @@ func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height u
 			return nil, err
 		}
 		transactions := block.Transactions()
-		index := slices.IndexFunc(transactions, func(transaction *btcutil.Tx) bool { return external.ToDisplayOrder(*transaction.Hash()) == txid })
+		index := slices.IndexFunc(transactions, func(transaction *btcutil.Tx) bool { return bitcoin.ToDisplayOrder(*transaction.Hash()) == txid })
 		if index < 0 {
 			return nil, errNullResult
 		}
@@ -60,7 +60,7 @@ func buildMerkleProof(transactions []*btcutil.Tx, height, index uint32) (pinapi.
 func buildDisplayBranch(transactions []*btcutil.Tx, index uint32) []common.Hash {
 	branch := []common.Hash{}
 	for _, sibling := range merkle.BuildBranch(transactions, index) {
-		branch = append(branch, external.ToDisplayOrder(sibling))
+		branch = append(branch, bitcoin.ToDisplayOrder(sibling))
 	}
 	return branch
 }

@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // A testNode has pruned the body of the external block at prunedHeight, and is fetching that at missingHeight.
 const prunedHeight, missingHeight = 1, 2
 
-func (*testNode) ExpectsPinnedBody(height external.Height) bool { return height > prunedHeight }
+func (*testNode) ExpectsPinnedBody(height bitcoin.Height) bool { return height > prunedHeight }
 
 func (n *testNode) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
 	block := n.External.GetBlock(hash)
@@ -33,7 +33,7 @@ func (n *testNode) GetRawBlock(hash chainhash.Hash) ([]byte, error) {
 func TestMerkleProofCoversOnlyPinnedTransactions(t *testing.T) {
 	node := startNode(t)
 	base := node.External.MineEmptyBlocks(node.External.Genesis, 100)
-	payment := node.External.NewPayment(base, externaltest.NewOutput(1))
+	payment := node.External.NewPayment(base, bitcointest.NewOutput(1))
 	paid, txid := node.External.MineBlock(base, payment), common.HexToHash(payment.TxHash().String())
 	getProof := func(height uint32) (pinapi.MerkleProof, error) {
 		return node.client.GetMerkleProof(t.Context(), txid, height, pinapi.AtLatest())

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -41,13 +41,13 @@ func (a *outpointArguments) UnmarshalJSON(data []byte) error {
 
 // GetOutputs implements pin_getOutputs.
 func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, len(arguments), getOrZero(id), func(block protocol.PayloadHeader, view external.View) (any, error) {
-		outpoints, answers := make([]wire.OutPoint, len(arguments)), make([]external.Output, len(arguments))
+	return api.server.serveQueries(ctx, len(arguments), getOrZero(id), func(block protocol.PayloadHeader, view bitcoin.View) (any, error) {
+		outpoints, answers := make([]wire.OutPoint, len(arguments)), make([]bitcoin.Output, len(arguments))
 		for index, argument := range arguments {
 			if argument.Txid == nil || argument.Vout == nil {
 				return nil, newError(pinapi.CodeInvalidParams, `outpoint %d needs the members "txid" and "vout"`, index)
 			}
-			outpoints[index] = wire.OutPoint{Hash: external.FromDisplayOrder(*argument.Txid), Index: *argument.Vout}
+			outpoints[index] = wire.OutPoint{Hash: bitcoin.FromDisplayOrder(*argument.Txid), Index: *argument.Vout}
 		}
 		if err := view.GetOutputs(outpoints, answers); err != nil {
 			return nil, err
@@ -62,10 +62,10 @@ func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, i
 
 // GetConfirmations implements pin_getConfirmations.
 func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(block protocol.PayloadHeader, view external.View) (result any, err error) {
+	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(block protocol.PayloadHeader, view bitcoin.View) (result any, err error) {
 		hashes, confirmations := make([]chainhash.Hash, len(txids)), make([]uint32, len(txids))
 		for index, txid := range txids {
-			hashes[index] = external.FromDisplayOrder(txid)
+			hashes[index] = bitcoin.FromDisplayOrder(txid)
 		}
 		if err := view.GetConfirmationsBatch(hashes, confirmations); err != nil {
 			return nil, err
@@ -74,7 +74,7 @@ func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id 
 	})
 }
 
-type viewReader func(protocol.PayloadHeader, external.View) (any, error)
+type viewReader func(protocol.PayloadHeader, bitcoin.View) (any, error)
 
 // serveQueries is serveView for a list of keys.
 func (s *Server) serveQueries(ctx context.Context, keyCount int, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
@@ -100,15 +100,15 @@ func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read viewRead
 	})
 }
 
-func convertExternalBlock(height external.Height, hash chainhash.Hash) pinapi.ExternalBlock {
-	return pinapi.ExternalBlock{Height: uint32(height), Hash: external.ToDisplayOrder(hash)}
+func convertExternalBlock(height bitcoin.Height, hash chainhash.Hash) pinapi.ExternalBlock {
+	return pinapi.ExternalBlock{Height: uint32(height), Hash: bitcoin.ToDisplayOrder(hash)}
 }
 
 func convertPin(pin protocol.Pin) pinapi.Pin {
 	return pinapi.Pin{ExternalBlock: convertExternalBlock(pin.Height, pin.Hash), Work: (*hexutil.Big)(pin.Work), ReorgCount: pin.ReorgCount}
 }
 
-func convertOutput(output external.Output) pinapi.Output {
+func convertOutput(output bitcoin.Output) pinapi.Output {
 	return pinapi.Output{
 		OutputID:      common.Hash(output.ID),
 		Status:        pinapi.OutputStatus(output.Status.String()),

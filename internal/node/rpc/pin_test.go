@@ -11,37 +11,37 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
-func (n *testNode) commitPin(pin *externaltest.Block) *execution.Block {
+func (n *testNode) commitPin(pin *bitcointest.Block) *execution.Block {
 	return n.certifyBlock(n.executePayload(n.NewPayload(n.GetHeadPayload(), pin)))
 }
 
 // describeBlock takes the display order from btcd, not from the code under test.
-func describeBlock(block *externaltest.Block) pinapi.ExternalBlock {
+func describeBlock(block *bitcointest.Block) pinapi.ExternalBlock {
 	return pinapi.ExternalBlock{Height: uint32(block.Ref.Height), Hash: common.HexToHash(block.Ref.Hash.String())}
 }
 
 func TestQueriesAnswerAtThePinOfTheSelectedBlock(t *testing.T) {
 	node, ctx := startNode(t), t.Context()
 	base := node.External.MineEmptyBlocks(node.External.Genesis, 100)
-	payment := node.External.NewPayment(base, externaltest.NewOutput(1), externaltest.NewOutput(5000))
-	outpoint, txid := externaltest.GetOutpoint(payment, 1), common.HexToHash(payment.TxHash().String())
+	payment := node.External.NewPayment(base, bitcointest.NewOutput(1), bitcointest.NewOutput(5000))
+	outpoint, txid := bitcointest.GetOutpoint(payment, 1), common.HexToHash(payment.TxHash().String())
 	paid := node.External.MineEmptyBlocks(node.External.MineBlock(base, payment), 2)
 	before := pinapi.AtHash(node.commitPin(paid).Hash())
-	node.commitPin(node.External.MineBlock(paid, externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(1))))
+	node.commitPin(node.External.MineBlock(paid, bitcointest.NewTransaction([]wire.OutPoint{outpoint}, bitcointest.NewOutput(1))))
 
 	queries := []pinapi.Outpoint{{Txid: txid, Vout: 1}, {Txid: txid, Vout: 2}}
 	expected := []pinapi.Output{{
-		OutputID: common.Hash(external.NewOutputID(outpoint)), Status: pinapi.StatusUnspent, Value: 5000,
+		OutputID: common.Hash(bitcoin.NewOutputID(outpoint)), Status: pinapi.StatusUnspent, Value: 5000,
 		ScriptHash: sha256.Sum256(payment.TxOut[1].PkScript), Height: 101, Confirmations: 3,
 	}, {Status: pinapi.StatusAbsent}}
 	pin := mustSucceed(node.client.GetPin(ctx, before))(t)
@@ -67,12 +67,12 @@ func TestQueriesAnswerAtThePinOfTheSelectedBlock(t *testing.T) {
 
 // commitAnchor mines an anchor of block 1 with blockHash on parent, and claims it at the
 // confirmation depth. It returns the new pin and the expected record.
-func (n *testNode) commitAnchor(parent *externaltest.Block, blockHash common.Hash) (*externaltest.Block, pinapi.Anchor) {
+func (n *testNode) commitAnchor(parent *bitcointest.Block, blockHash common.Hash) (*bitcointest.Block, pinapi.Anchor) {
 	script := anchorscript.NewCodec(n.Network).EncodeScript(n.signCheckpoint(1, blockHash, n.Network.ValidatorSet.Quorum()))
 	transaction := n.External.NewPayment(parent, wire.NewTxOut(0, script))
 	pin := n.External.MineEmptyBlocks(n.External.MineBlock(parent, transaction), 5)
 	payload := n.NewPayload(n.GetHeadPayload(), pin)
-	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: script}
 	n.certifyBlock(n.executePayload(payload))
 	return pin, pinapi.Anchor{
 		LocalHeight: 1, BlockHash: blockHash, ExternalHeight: uint32(parent.Ref.Height) + 1,

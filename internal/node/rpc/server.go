@@ -30,9 +30,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
@@ -59,9 +59,9 @@ type Checkpoints interface {
 
 // Observer is the part of observer.Observer that the server needs.
 type Observer interface {
-	GetView(pinHash chainhash.Hash) (external.View, error)
+	GetView(pinHash chainhash.Hash) (bitcoin.View, error)
 	GetRawBlock(hash chainhash.Hash) ([]byte, error)
-	ExpectsPinnedBody(height external.Height) bool
+	ExpectsPinnedBody(height bitcoin.Height) bool
 	GetStatus() observer.Status
 }
 

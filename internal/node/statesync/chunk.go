@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -48,7 +48,7 @@ func (s chunkSource) readChunk(position chunkPosition, buffer []byte) (chunk, ne
 	copy(ids.First[:], position.startKey)
 	chunk = buffer[:0]
 	err = s.index.ScanRange(ids, func(record *recordstore.Record) error {
-		if len(chunk) >= targetChunkBytes && record.ID != external.OutputID(chunk[len(chunk)-outputRecordBytes:]) {
+		if len(chunk) >= targetChunkBytes && record.ID != bitcoin.OutputID(chunk[len(chunk)-outputRecordBytes:]) {
 			nextKey = slices.Clone(record.ID[:])
 			return errChunkFull
 		}
@@ -84,11 +84,11 @@ func decodeOutputRecords(records []recordstore.Record, chunk []byte) ([]recordst
 			return nil, errkind.Invalidf("output record %x is truncated or has unknown flags", encoding)
 		}
 		record := recordstore.Record{
-			ID:          external.OutputID(encoding),
+			ID:          bitcoin.OutputID(encoding),
 			ScriptHash:  [32]byte(encoding[32:]),
 			Value:       binary.BigEndian.Uint64(encoding[64:]),
-			Height:      external.Height(binary.BigEndian.Uint32(encoding[72:])),
-			SpentHeight: external.Height(binary.BigEndian.Uint32(encoding[76:])),
+			Height:      bitcoin.Height(binary.BigEndian.Uint32(encoding[72:])),
+			SpentHeight: bitcoin.Height(binary.BigEndian.Uint32(encoding[76:])),
 			TxidSuffix:  recordstore.TxidSuffix(encoding[80:]),
 		}
 		record.DecodeFlags(encoding[84])

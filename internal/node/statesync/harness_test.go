@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
@@ -45,7 +45,7 @@ const (
 type harness struct {
 	t       testing.TB
 	source  *executiontest.Harness
-	pin     *externaltest.Block
+	pin     *bitcointest.Block
 	cluster *p2ptest.Cluster
 	servers []*Syncer
 	joiner  *Syncer

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -55,7 +55,7 @@ type orphanBackfill struct {
 	complete    []system.Reorg
 	recheckTime time.Time
 	// orphanedHeights has the height of each block that the first listedCount reorgs removed.
-	orphanedHeights map[external.Height]bool
+	orphanedHeights map[bitcoin.Height]bool
 }
 
 // countMissingBranches counts the pinned chain as one branch, unless no source has its next body. It omits lost branches.

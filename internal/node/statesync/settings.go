@@ -29,7 +29,7 @@ type Settings struct {
 	ServeMiBPerSecond uint16 `toml:"serve_mib_per_second" comment:"Upload limit for snapshots, to all peers together. Backfill gets a quarter of it."`
 	RetainedBlocks    uint64 `toml:"retained_blocks"      comment:"Delete older local blocks, receipts and payloads. 0 keeps all, which pinchain replay needs."`
 	// ColdDirectory takes nine tenths of the history off the fast disk. It is off by default because it
-	// needs a second disk; set it on a node that keeps all history. See journal/history-storage.md.
+	// needs a second disk; set it on a node that keeps all history. See journal/decisions/history-storage.md.
 	ColdDirectory string              `toml:"cold_directory" comment:"Move old payloads and receipts to files in this existing directory. Empty moves none."`
 	ColdAfter     configfile.Duration `toml:"cold_after"     comment:"The age at which they move."`
 }

@@ -27,9 +27,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -133,7 +133,7 @@ func New(config Config) *Syncer {
 	s.reporter.logger, s.orphans.config, s.orphans.getPruneLimit = config.Logger, config, s.getPruneLimit
 	s.guard.startHeight = config.Payloads.Last().Load().Height
 	s.orphans.countOtherValidators, s.orphans.failureCounts = s.countOtherValidators, make(map[protocol.Height]int)
-	s.orphans.orphanedHeights, s.orphans.quorumFailureCounts = make(map[external.Height]bool), make(map[protocol.Height]int)
+	s.orphans.orphanedHeights, s.orphans.quorumFailureCounts = make(map[bitcoin.Height]bool), make(map[protocol.Height]int)
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,

@@ -17,7 +17,7 @@ const (
 
 // AdviseHugeHeap asks for transparent huge pages for the Go heap, which most distributions give only on
 // request. Call it at start. It allocates, advises and frees one range that it never touches. The
-// runtime keeps that mapping, and places later allocations there first. See journal/execution-speed.md.
+// runtime keeps that mapping, and places later allocations there first. See journal/decisions/execution-speed.md.
 func AdviseHugeHeap() {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -29,8 +29,8 @@ func NewFixture(t testing.TB, validatorCount int, edits ...func(*protocol.Genesi
 		validators = append(validators, key.Validator())
 	}
 	header := chaincfg.RegressionNetParams.GenesisBlock.Header
-	pin := external.BlockRef{Hash: header.BlockHash(), Work: blockchain.CalcWork(header.Bits)}
-	genesis := protocol.NewGenesis(1337, 1_700_000_000_000, external.Regtest, pin, validators)
+	pin := bitcoin.BlockRef{Hash: header.BlockHash(), Work: blockchain.CalcWork(header.Bits)}
+	genesis := protocol.NewGenesis(1337, 1_700_000_000_000, bitcoin.Regtest, pin, validators)
 	for _, edit := range edits {
 		edit(genesis)
 	}

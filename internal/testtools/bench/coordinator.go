@@ -8,9 +8,10 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault"
@@ -18,7 +19,6 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/monitor"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 func (h *host) startSimulator(ctx context.Context, peerAddresses []string) (err error) {
@@ -75,7 +75,7 @@ func (h *host) getSimulatorStatus(ctx context.Context) (record.SimulatorStatus, 
 		IsSplit: len(status.SplitGroups) > 0, IsWithholding: status.Withholding, DeliveryDelayMs: uint64(status.Settings.DeliveryDelay.Milliseconds()),
 	}
 	for _, node := range status.Nodes {
-		converted.Tips = append(converted.Tips, external.ToDisplayOrder(node.Tip.Hash))
+		converted.Tips = append(converted.Tips, bitcoin.ToDisplayOrder(node.Tip.Hash))
 	}
 	return converted, err
 }
@@ -96,7 +96,7 @@ func describeLoanBook(data *dataset.Dataset) *record.LoanBook {
 		account.TokenBalance += account.Principal
 		book.PoolBalance.Sub(book.PoolBalance, big.NewInt(position.Principal))
 		for _, deposit := range position.Deposits {
-			account.Deposits = append(account.Deposits, pinapi.Outpoint{Txid: external.ToDisplayOrder(deposit.Outpoint.Hash), Vout: deposit.Outpoint.Index})
+			account.Deposits = append(account.Deposits, pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(deposit.Outpoint.Hash), Vout: deposit.Outpoint.Index})
 		}
 	}
 	return book

@@ -8,12 +8,12 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
 )
 
 const (

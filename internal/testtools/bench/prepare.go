@@ -17,13 +17,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault"
 	"github.com/pinchain/pinchain/internal/testtools/bench/load"
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // namePattern keeps a template or run inside the dataset's directory.

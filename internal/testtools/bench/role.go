@@ -36,7 +36,7 @@ type RoleOptions struct {
 	DurableDirectory string
 	// DiscardDataset makes a validator delete the history and the template once it has its own files.
 	// That frees 10 GB at 40 million outputs, but no other role or run can then use the dataset's
-	// directory. Set it if the disk is small; see journal/full-scale.md.
+	// directory. Set it if the disk is small; see journal/measurements/full-scale.md.
 	DiscardDataset bool
 }
 

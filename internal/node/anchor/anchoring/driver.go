@@ -10,11 +10,11 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/anchor/tracker"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -56,7 +56,7 @@ type driver struct {
 	claims watch.Value[tracker.Claims]
 	status watch.Value[pinapi.PublisherStatus]
 
-	executedPin external.BlockRef
+	executedPin bitcoin.BlockRef
 	// savedScanHash is the last block that the wallet file reflects. It stays during a coin search, so that a restart repeats the cause of that search.
 	savedScanHash chainhash.Hash
 	// scanned is the last scanned block, or nil before the first scan.

@@ -8,8 +8,8 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -21,7 +21,7 @@ type ImportedCoins struct {
 
 	mutex     sync.Mutex
 	outpoints []wire.OutPoint
-	maxHeight external.Height
+	maxHeight bitcoin.Height
 }
 
 // ObserveOutputs gives the wallet its unspent outputs among the records of a snapshot.
@@ -36,8 +36,8 @@ func (c *ImportedCoins) ObserveOutputs(records []recordstore.Record) {
 
 func getOutpoint(record *recordstore.Record) wire.OutPoint {
 	txid := record.ID
-	copy(txid[external.OutputIDPrefixBytes:], record.TxidSuffix[:])
-	return wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:])}
+	copy(txid[bitcoin.OutputIDPrefixBytes:], record.TxidSuffix[:])
+	return wire.OutPoint{Hash: bitcoin.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(record.ID[bitcoin.OutputIDPrefixBytes:])}
 }
 
 func (c *ImportedCoins) addRecord(record *recordstore.Record) {
@@ -47,7 +47,7 @@ func (c *ImportedCoins) addRecord(record *recordstore.Record) {
 }
 
 // takeOutpoints empties the buffer once the index has reached all of its outputs.
-func (c *ImportedCoins) takeOutpoints(tipHeight external.Height) (outpoints []wire.OutPoint) {
+func (c *ImportedCoins) takeOutpoints(tipHeight bitcoin.Height) (outpoints []wire.OutPoint) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if tipHeight >= c.maxHeight {

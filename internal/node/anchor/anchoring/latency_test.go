@@ -82,7 +82,7 @@ func TestLatencyMeetsTargetWithFaultyValidators(t *testing.T) {
 	}
 }
 
-// TestLatencyStudy prints the figures of journal/lag-and-anchoring.md.
+// TestLatencyStudy prints the figures of journal/decisions/lag-and-anchoring.md.
 func TestLatencyStudy(t *testing.T) {
 	const blocksPerSeed = 400
 	if *studySeedCount == 0 {

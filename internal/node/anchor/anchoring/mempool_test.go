@@ -9,7 +9,7 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // mempoolEntry is a transaction whose versions share the first input.
@@ -55,15 +55,15 @@ func (m *fakeMempool) addEntry(entry mempoolEntry) error {
 }
 
 // takeEntries removes and returns the entries that miners include in a child of parent.
-func (m *fakeMempool) takeEntries(parent external.View) []mempoolEntry {
+func (m *fakeMempool) takeEntries(parent bitcoin.View) []mempoolEntry {
 	var taken []mempoolEntry
 	m.entries = slices.DeleteFunc(m.entries, func(entry mempoolEntry) bool {
 		input, _ := parent.GetOutput(entry.getInput())
-		if entry.fee >= m.minMinedFee && (input.Status == external.StatusUnspent || hasParentIn(taken, entry)) {
+		if entry.fee >= m.minMinedFee && (input.Status == bitcoin.StatusUnspent || hasParentIn(taken, entry)) {
 			taken = append(taken, entry)
 			return true
 		}
-		return input.Status == external.StatusRecentlySpent
+		return input.Status == bitcoin.StatusRecentlySpent
 	})
 	return taken
 }

@@ -9,20 +9,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
 func (v *validator) ScanOutputs(hash chainhash.Hash, firstByte byte, visit func(*recordstore.Record)) error {
 	for _, block := range v.simulation.External.GetBlock(hash).ListBlocksAbove(0) {
 		for _, transaction := range block.Transactions[1:] {
-			txid := external.ToDisplayOrder(transaction.TxHash())
+			txid := bitcoin.ToDisplayOrder(transaction.TxHash())
 			for vout := 0; txid[0] == firstByte && vout < len(transaction.TxOut); vout++ {
 				output, err := v.simulation.getView(hash).GetOutput(wire.OutPoint{Hash: transaction.TxHash(), Index: uint32(vout)})
 				require.NoError(v.simulation.t, err)
 				record := recordstore.Record{ID: output.ID, ScriptHash: output.ScriptHash, Value: output.Value, Height: output.Height, SpentHeight: output.SpentHeight}
-				copy(record.TxidSuffix[:], txid[external.OutputIDPrefixBytes:])
+				copy(record.TxidSuffix[:], txid[bitcoin.OutputIDPrefixBytes:])
 				visit(&record)
 			}
 		}

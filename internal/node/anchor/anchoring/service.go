@@ -16,10 +16,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/duty"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/p2p"
@@ -32,7 +32,7 @@ import (
 type Observer interface {
 	Headers() *headertree.Tree
 	Tip() *watch.Value[*headertree.Node]
-	GetView(hash chainhash.Hash) (external.View, error)
+	GetView(hash chainhash.Hash) (bitcoin.View, error)
 	FilterBlock(hash chainhash.Hash, matchScript func([]byte) bool) (*wire.MsgBlock, error)
 	ScanOutputs(hash chainhash.Hash, firstByte byte, visit func(*recordstore.Record)) error
 	BroadcastTransaction(transaction *wire.MsgTx) error
@@ -125,7 +125,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 // SelectClaim returns the anchor claim for the child of parent that has pin, or nil. It does no
 // I/O and no verification, and never waits for Run.
-func (s *Service) SelectClaim(parent *protocol.SealedPayload, pin external.BlockRef) *protocol.AnchorClaim {
+func (s *Service) SelectClaim(parent *protocol.SealedPayload, pin bitcoin.BlockRef) *protocol.AnchorClaim {
 	node := s.config.Observer.Headers().Get(pin.Hash)
 	if node == nil {
 		return nil

@@ -12,14 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/anchor/tracker"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
@@ -34,7 +34,7 @@ const waitTimeout, pollInterval = time.Minute, 5 * time.Millisecond
 
 // channelObserver is an Observer that is safe for concurrent use.
 type channelObserver struct {
-	*externaltest.Chain
+	*bitcointest.Chain
 	headers      *headertree.Tree
 	tip          watch.Value[*headertree.Node]
 	transactions chan *wire.MsgTx
@@ -57,7 +57,7 @@ func (o *channelObserver) BroadcastTransaction(transaction *wire.MsgTx) error {
 	return nil
 }
 
-func (o *channelObserver) setTip(t *testing.T, tip *externaltest.Block) {
+func (o *channelObserver) setTip(t *testing.T, tip *bitcointest.Block) {
 	_, err := o.headers.AddHeaders(tip.ListHeadersAbove(0))
 	require.NoError(t, err)
 	o.tip.Store(o.headers.Get(tip.Ref.Hash))
@@ -93,7 +93,7 @@ func TestAnchorThatTheLiveChainDoesNotSupplyIsClaimed(t *testing.T) {
 			script, fork := anchorscript.NewCodec(h.Network).EncodeScript(certified), h.External.MineEmptyBlocks(h.External.Genesis, 100)
 			transaction := h.External.NewPayment(fork, wire.NewTxOut(0, script))
 			pin := h.External.MineEmptyBlocks(h.External.MineBlock(fork, transaction), 5)
-			expected := &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: script}
+			expected := &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: script}
 			h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), pin).Seal())
 
 			feed := &channelObserver{Chain: h.External, headers: headertree.New(h.Network.ExternalParams)}
@@ -165,18 +165,18 @@ func TestAnnouncementFloodDisplacesOnlyItsSender(t *testing.T) {
 	inbox := newInbox(2)
 	require.NoError(t, inbox.addMessage(0, publisher.Announcement{TipHeight: 7, Script: []byte{1}}.Encode()))
 	require.Error(t, inbox.addMessage(0, []byte("malformed")))
-	for height := range external.Height(1000) {
+	for height := range bitcoin.Height(1000) {
 		require.NoError(t, inbox.addMessage(1, publisher.Announcement{TipHeight: height, Script: []byte{1}}.Encode()))
 	}
-	heights := make([][]external.Height, 2)
+	heights := make([][]bitcoin.Height, 2)
 	for range 2 {
 		inbox.drainAnnouncements(func(from quorum.ValidatorIndex, announcement publisher.Announcement) {
 			heights[from] = append(heights[from], announcement.TipHeight)
 		})
 	}
-	require.Equal(t, []external.Height{7}, heights[0])
+	require.Equal(t, []bitcoin.Height{7}, heights[0])
 	require.Len(t, heights[1], tracker.MaxAnnouncedScripts)
-	require.Contains(t, heights[1], external.Height(999))
+	require.Contains(t, heights[1], bitcoin.Height(999))
 }
 
 // FuzzAnnouncement sends a message from one of 4 validators to the others, through to their state machines.

@@ -15,12 +15,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/node/execution/system/systemtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -56,7 +56,7 @@ type scenario struct {
 	// dropsAnnouncements loses every announcement.
 	dropsAnnouncements bool
 	// tipLag makes validators see the block this far below the tip as their tip.
-	tipLag external.Height
+	tipLag bitcoin.Height
 	// extraTipDelay widens the spread of block arrival times.
 	extraTipDelay time.Duration
 }
@@ -81,10 +81,10 @@ type simulation struct {
 
 	mempool      fakeMempool
 	minedByBlock map[chainhash.Hash][]mempoolEntry
-	prunedHeight external.Height
-	views        lru.BasicLRU[chainhash.Hash, external.View]
+	prunedHeight bitcoin.Height
+	views        lru.BasicLRU[chainhash.Hash, bitcoin.View]
 
-	nextPin             external.BlockRef
+	nextPin             bitcoin.BlockRef
 	finalized, executed *protocol.SealedPayload
 	storage             systemtest.MemoryStorage
 	checkpoints         watch.Value[protocol.CertifiedCheckpoint]
@@ -93,7 +93,7 @@ type simulation struct {
 	eventCounts map[anchor.EventKind]int
 	// finalizedAt and latencies hold, by local height - 1, the external tip's height at finalization
 	// and the number of external blocks from then until superfinality.
-	finalizedAt []external.Height
+	finalizedAt []bitcoin.Height
 	latencies   []int
 }
 
@@ -102,7 +102,7 @@ func newSimulation(t require.TestingT, fixture *anchortest.Fixture, scenario sce
 	s := &simulation{
 		scenario: scenario, Chain: anchortest.NewChain(fixture), t: t, now: time.Unix(1_700_000_000, 0),
 		random: rand.New(rand.NewPCG(scenario.seed, 0)), miningRandom: rand.New(rand.NewPCG(scenario.seed, 1)),
-		minedByBlock: make(map[chainhash.Hash][]mempoolEntry), views: lru.NewBasicLRU[chainhash.Hash, external.View](16),
+		minedByBlock: make(map[chainhash.Hash][]mempoolEntry), views: lru.NewBasicLRU[chainhash.Hash, bitcoin.View](16),
 		nextPin: network.External.Pin(), finalized: network.GenesisPayload(), executed: network.GenesisPayload(),
 		storage: systemtest.MemoryStorage{}, eventCounts: make(map[anchor.EventKind]int),
 	}
@@ -137,7 +137,7 @@ func (s *simulation) advanceClock(duration time.Duration) {
 	s.now = end
 }
 
-func (s *simulation) getView(hash chainhash.Hash) external.View {
+func (s *simulation) getView(hash chainhash.Hash) bitcoin.View {
 	view, isCached := s.views.Get(hash)
 	if !isCached {
 		view = s.External.NewView(s.External.GetBlock(hash))
@@ -179,7 +179,7 @@ func (s *simulation) announceTip() {
 			}
 		})
 	}
-	s.scheduleEvent(pinDelay, func() { s.nextPin = tip.Ancestor(tip.Height() - external.Height(s.Network.External.PinLag)).Ref() })
+	s.scheduleEvent(pinDelay, func() { s.nextPin = tip.Ancestor(tip.Height() - bitcoin.Height(s.Network.External.PinLag)).Ref() })
 }
 
 // mineBlocks mines blockCount blocks, and waits one second after each.
@@ -202,7 +202,7 @@ func (s *simulation) minePoissonBlocks(blockCount int) {
 // reorganizeChain replaces depth blocks with depth+1 empty ones. Their transactions return to the
 // mempool, unless dropsTransactions, which also empties it.
 func (s *simulation) reorganizeChain(depth int, dropsTransactions bool) {
-	forkHeight := s.Tip.Ref.Height - external.Height(depth)
+	forkHeight := s.Tip.Ref.Height - bitcoin.Height(depth)
 	s.mempool.entries = append(s.listMinedAbove(forkHeight), s.mempool.entries...)
 	if dropsTransactions {
 		s.mempool.entries = nil
@@ -213,7 +213,7 @@ func (s *simulation) reorganizeChain(depth int, dropsTransactions bool) {
 }
 
 // listMinedAbove returns the mempool entries in the live chain's blocks above height.
-func (s *simulation) listMinedAbove(height external.Height) []mempoolEntry {
+func (s *simulation) listMinedAbove(height bitcoin.Height) []mempoolEntry {
 	var entries []mempoolEntry
 	for _, block := range s.Tip.ListBlocksAbove(height) {
 		entries = append(entries, s.minedByBlock[block.Ref.Hash]...)

@@ -11,14 +11,14 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 var largeValidatorCount = flag.Int("study.validators", 40, "number of validators in the tests of the whole network's spending")
 
 // sumFeesAbove returns the number and the fees of the anchors that were mined above height.
-func (s *simulation) sumFeesAbove(height external.Height) (anchorCount int, totalFee int64) {
+func (s *simulation) sumFeesAbove(height bitcoin.Height) (anchorCount int, totalFee int64) {
 	entries := s.listMinedAbove(height)
 	for _, entry := range entries {
 		totalFee += entry.fee

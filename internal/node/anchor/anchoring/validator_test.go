@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -99,7 +99,7 @@ func (v *validator) Rejections() <-chan observer.Rejection { return nil }
 
 func (v *validator) GetMinFeeRate() int64 { return v.simulation.mempool.feeFilter }
 
-func (v *validator) GetView(hash chainhash.Hash) (external.View, error) {
+func (v *validator) GetView(hash chainhash.Hash) (bitcoin.View, error) {
 	return v.simulation.getView(hash), nil
 }
 
@@ -109,7 +109,7 @@ func (v *validator) FilterBlock(hash chainhash.Hash, matchScript func([]byte) bo
 		return nil, errkind.Unavailablef("body %s is pruned", hash)
 	}
 	v.readCounts[hash]++
-	return externaltest.ParseBlock(block.MsgBlock).FilterTransactions(matchScript), nil
+	return bitcointest.ParseBlock(block.MsgBlock).FilterTransactions(matchScript), nil
 }
 
 func (v *validator) BroadcastTransaction(transaction *wire.MsgTx) error {
@@ -121,7 +121,7 @@ func (v *validator) BroadcastTransaction(transaction *wire.MsgTx) error {
 	for _, spend := range transaction.TxIn {
 		input, err := s.getView(v.tip.Load().Hash()).GetOutput(spend.PreviousOutPoint)
 		require.NoError(s.t, err)
-		require.Equal(s.t, external.StatusUnspent, input.Status)
+		require.Equal(s.t, bitcoin.StatusUnspent, input.Status)
 		entry.fee += int64(input.Value)
 	}
 	require.LessOrEqual(s.t, entry.fee, s.settings.MaxFee)

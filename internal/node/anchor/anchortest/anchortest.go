@@ -12,9 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -88,16 +88,16 @@ func (f *Fixture) certifyCheckpoint(checkpoint protocol.Checkpoint) protocol.Cer
 // Chain is an external chain with a tip and a header tree.
 type Chain struct {
 	*Fixture
-	External *externaltest.Chain
+	External *bitcointest.Chain
 	Headers  *headertree.Tree
-	Tip      *externaltest.Block
+	Tip      *bitcointest.Block
 
 	transactionCount uint32
 }
 
 // NewChain returns a chain whose tip is the regtest genesis block.
 func NewChain(fixture *Fixture) *Chain {
-	chain := externaltest.NewChain(fixture.Network.External.SpentWindow)
+	chain := bitcointest.NewChain(fixture.Network.External.SpentWindow)
 	return &Chain{Fixture: fixture, External: chain, Headers: headertree.New(chain.Params), Tip: chain.Genesis}
 }
 
@@ -121,7 +121,7 @@ func (c *Chain) MineEmptyBlocks(blockCount int) {
 
 // ReplaceBlocks replaces the last depth blocks with depth+1 empty ones.
 func (c *Chain) ReplaceBlocks(depth int) {
-	c.Tip = c.Tip.Ancestor(c.Tip.Ref.Height - external.Height(depth))
+	c.Tip = c.Tip.Ancestor(c.Tip.Ref.Height - bitcoin.Height(depth))
 	c.MineEmptyBlocks(depth + 1)
 }
 
@@ -133,7 +133,7 @@ func (c *Chain) NewAnchor(checkpoint protocol.CertifiedCheckpoint) *wire.MsgTx {
 // NewEpochAnchor is NewAnchor for a checkpoint that epoch signed.
 func (c *Chain) NewEpochAnchor(epoch *protocol.Network, checkpoint protocol.CertifiedCheckpoint) *wire.MsgTx {
 	c.transactionCount++
-	return externaltest.NewTransaction([]wire.OutPoint{{Index: c.transactionCount}}, wire.NewTxOut(0, anchorscript.NewCodec(epoch).EncodeScript(checkpoint)))
+	return bitcointest.NewTransaction([]wire.OutPoint{{Index: c.transactionCount}}, wire.NewTxOut(0, anchorscript.NewCodec(epoch).EncodeScript(checkpoint)))
 }
 
 // MineAnchors extends Tip by a block with an anchor for each of checkpoints, and returns their claims.
@@ -143,7 +143,7 @@ func (c *Chain) MineAnchors(checkpoints ...protocol.CertifiedCheckpoint) []*prot
 	for _, checkpoint := range checkpoints {
 		transaction := c.NewAnchor(checkpoint)
 		transactions = append(transactions, transaction)
-		claims = append(claims, &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: transaction.TxOut[0].PkScript})
+		claims = append(claims, &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: transaction.TxOut[0].PkScript})
 	}
 	c.MineBlock(transactions...)
 	return claims
@@ -154,5 +154,5 @@ func (c *Chain) MineDeepAnchor(anchor anchorscript.Anchor) *protocol.AnchorClaim
 	transaction := c.NewEpochAnchor(c.epochs[anchor.Epoch].Network, anchor.CertifiedCheckpoint)
 	c.MineBlock(transaction)
 	c.MineEmptyBlocks(int(c.Network.External.ConfirmationDepth) - 1)
-	return &protocol.AnchorClaim{Outpoint: externaltest.GetOutpoint(transaction, 0), Script: transaction.TxOut[0].PkScript}
+	return &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: transaction.TxOut[0].PkScript}
 }

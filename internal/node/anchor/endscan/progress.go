@@ -11,7 +11,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -26,7 +26,7 @@ const (
 // position is a scanned external block, with the epoch whose end anchor the scan seeks there.
 type position struct {
 	Hash   chainhash.Hash
-	Height external.Height
+	Height bitcoin.Height
 	Epoch  quorum.Epoch
 }
 

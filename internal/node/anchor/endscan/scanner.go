@@ -24,9 +24,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/follower"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -79,10 +79,10 @@ type Scanner struct {
 	startTime time.Time
 
 	progress
-	savedHeight external.Height
+	savedHeight bitcoin.Height
 	saveTime    time.Time
 	// downloader is set while skipped blocks are scanned.
-	downloader        *follower.Follower
+	downloader        *chainreader.Reader
 	downloadRetryTime time.Time
 	// downloaded has the blocks of the last batch that are not yet scanned.
 	downloaded []*btcutil.Block
@@ -314,8 +314,8 @@ func (s *Scanner) startDownloader() (err error) {
 	return err
 }
 
-func (s *Scanner) connectPeers() (*follower.Follower, error) {
-	return follower.Start(follower.Config{
+func (s *Scanner) connectPeers() (*chainreader.Reader, error) {
+	return chainreader.Start(chainreader.Config{
 		Params: s.config.Network.ExternalParams, Peers: s.config.Peers, Name: "end-scan", Logger: s.config.Logger,
 	})
 }

@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -29,16 +29,16 @@ type harness struct {
 	network *protocol.Network
 	tip     watch.Value[*headertree.Node]
 	// indexedTip, unless zero, replaces the tip of chain in the status.
-	indexedTip external.BlockRef
+	indexedTip bitcoin.BlockRef
 	// indexedBranchTip, unless zero, is the highest indexed block of an announced branch that has less work than indexedTip up to it.
-	indexedBranchTip external.BlockRef
-	downloadedHeight external.Height
+	indexedBranchTip bitcoin.BlockRef
+	downloadedHeight bitcoin.Height
 	// The first peer announces the tip of chain, unless hasNoPeer is set. announcedTip is its last announcement.
 	hasNoPeer, isPeerSyncing bool
 	announcedTip             *headertree.Node
 	otherPeerChains          []observer.PeerChain
 	// firstBodyHeight is the first external block that the node holds.
-	firstBodyHeight external.Height
+	firstBodyHeight bitcoin.Height
 	fileSystem      vfs.FS
 	scanner         *Scanner
 }

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -43,21 +43,21 @@ type startup struct {
 	// downloads has one element for each of observer.Status.PeerChains.
 	downloads []initialDownload
 	// targetHeight is the highest initialDownload.indexedHeight.
-	targetHeight external.Height
+	targetHeight bitcoin.Height
 }
 
 // initialDownload is the observer's progress through the deep blocks of one peer's chain after a start.
 type initialDownload struct {
 	// indexedHeight is the highest of them that the observer's tip has contained.
-	indexedHeight external.Height
+	indexedHeight bitcoin.Height
 	// connectedBlocks has the highest observer.PeerChain.ConnectedBlock of each branch.
 	connectedBlocks []*headertree.Node
 	// downloadedHeight is the highest observer.PeerChain.DownloadedHeight.
-	downloadedHeight external.Height
+	downloadedHeight bitcoin.Height
 	// progressTime is when connectedBlocks or downloadedHeight last changed, or blocks became missing. It is zero while none is missing.
 	progressTime time.Time
 	// The peer's chain grows, so the download has rounds. The current one ends at roundEndHeight, and began with roundBlockCount missing blocks.
-	roundEndHeight, roundBlockCount external.Height
+	roundEndHeight, roundBlockCount bitcoin.Height
 	// isGrowing is set if roundBlockCount exceeds that of the previous round, and hasPeaked once such a rise has ended.
 	isGrowing, hasPeaked bool
 	isDone               bool
@@ -65,7 +65,7 @@ type initialDownload struct {
 
 // startRound continues the download while its backlog rises, as it does from a peer that is catching up, and then while it falls.
 // Delayed bodies of a growing chain leave a backlog forever, so the download also ends if that is constant or peaks a second time.
-func (d *initialDownload) startRound(endHeight, missingCount external.Height) {
+func (d *initialDownload) startRound(endHeight, missingCount bitcoin.Height) {
 	isPeak := d.isGrowing && missingCount <= d.roundBlockCount
 	isConstant := !d.isGrowing && missingCount == d.roundBlockCount
 	d.isDone = missingCount == 0 || isConstant || isPeak && d.hasPeaked
@@ -84,7 +84,7 @@ func (d *initialDownload) recordConnectedBlock(block *headertree.Node) bool {
 
 // recordProgress takes the highest deep block of chain.
 func (d *initialDownload) recordProgress(chain observer.PeerChain, deep, tip *headertree.Node) {
-	indexedHeight, missingCount := headertree.FindFork(tip, deep).Height(), external.Height(0)
+	indexedHeight, missingCount := headertree.FindFork(tip, deep).Height(), bitcoin.Height(0)
 	if chain.Tip.HasMoreWork(tip) {
 		missingCount = deep.Height() - indexedHeight
 	}
@@ -164,7 +164,7 @@ func (s *Scanner) selectTarget(status observer.Status) scanTarget {
 
 // findDeepBlock returns the highest block in which an end anchor is deep under tip, or else the genesis block.
 func (s *Scanner) findDeepBlock(tip *headertree.Node) *headertree.Node {
-	return tip.Ancestor(tip.Height() - min(tip.Height(), external.Height(s.config.Network.External.SuperfinalDepth()-1)))
+	return tip.Ancestor(tip.Height() - min(tip.Height(), bitcoin.Height(s.config.Network.External.SuperfinalDepth()-1)))
 }
 
 // trackAnsweredBlocks runs beside the scan, which may spend many seconds in one block.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -266,7 +266,7 @@ func TestStartingNodeWaitsWhileBodiesArriveThatAreNotConnectedYet(t *testing.T) 
 	h.mineIndexedBlocks(70)
 	h.chain.MineEmptyBlocks(100)
 	require.ErrorIs(t, h.trackAndCheck(), errkind.ErrUnavailable)
-	for _, newBodyCount := range []external.Height{1, 1, 0} {
+	for _, newBodyCount := range []bitcoin.Height{1, 1, 0} {
 		h.downloadedHeight += newBodyCount
 		h.scanner.downloads[0].progressTime = h.scanner.downloads[0].progressTime.Add(-indexStallTimeout)
 		require.Equal(t, newBodyCount > 0, h.trackAndCheck() != nil, "refusal after %d new bodies", newBodyCount)

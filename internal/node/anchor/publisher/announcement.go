@@ -3,7 +3,7 @@ package publisher
 import (
 	"encoding/binary"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -19,7 +19,7 @@ const (
 // skip their turn, and trackers verify Script ahead of junk. The transport authenticates the sender.
 type Announcement struct {
 	// TipHeight is the height of the sender's external tip when it signed the anchor.
-	TipHeight external.Height
+	TipHeight bitcoin.Height
 	Script    []byte
 }
 
@@ -39,7 +39,7 @@ func DecodeAnnouncement(message []byte) (Announcement, error) {
 		return Announcement{}, errkind.Invalidf("anchor announcement has version %d, expected %d", message[0], announcementFormatVersion)
 	}
 	return Announcement{
-		TipHeight: external.Height(binary.BigEndian.Uint32(message[1:])),
+		TipHeight: bitcoin.Height(binary.BigEndian.Uint32(message[1:])),
 		Script:    message[announcementHeaderBytes:],
 	}, nil
 }

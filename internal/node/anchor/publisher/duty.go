@@ -10,7 +10,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -77,7 +77,7 @@ func newDuty(network *protocol.Network, self quorum.ValidatorIndex, settings Set
 
 // GetRingSeedHeight returns the height of the block whose hash is Input.RingSeed. It follows the
 // last anchor and not the tip, so that the order of the escalators holds for a whole outage.
-func GetRingSeedHeight(anchorHeight external.Height) external.Height {
+func GetRingSeedHeight(anchorHeight bitcoin.Height) bitcoin.Height {
 	return max(anchorHeight-anchorHeight%ringLifetimeBlocks, ringSeedDepth) - ringSeedDepth
 }
 
@@ -95,11 +95,11 @@ func (d *duty) getValidator(position uint64) quorum.ValidatorIndex {
 	return d.ring[position%uint64(len(d.ring))]
 }
 
-func (d *duty) computeInterval(tipHeight external.Height) uint64 {
+func (d *duty) computeInterval(tipHeight bitcoin.Height) uint64 {
 	return uint64(tipHeight) / uint64(d.settings.IntervalBlocks)
 }
 
-func (d *duty) observeTip(tipHeight external.Height) {
+func (d *duty) observeTip(tipHeight bitcoin.Height) {
 	if interval := d.computeInterval(tipHeight); interval != d.interval {
 		if interval < d.interval {
 			clear(d.announcedUntil) // They were for the abandoned branch.
@@ -108,7 +108,7 @@ func (d *duty) observeTip(tipHeight external.Height) {
 	}
 }
 
-func (d *duty) observeAnnouncement(from quorum.ValidatorIndex, tipHeight external.Height, localHeight protocol.Height) {
+func (d *duty) observeAnnouncement(from quorum.ValidatorIndex, tipHeight bitcoin.Height, localHeight protocol.Height) {
 	d.announcedUntil[from], d.announcedHeights[from] = d.computeInterval(tipHeight)+1, localHeight
 }
 
@@ -178,7 +178,7 @@ func (d *duty) countMissedIntervals(minedHeight protocol.Height) int {
 // first connected one that has published since the last mined anchor. It may be faulty, so the
 // search starts one position further in each term. Each term doubles the length of the outage.
 func (d *duty) isEscalator(input Input) bool {
-	firstInterval := d.computeInterval(input.AnchorHeight + external.Height(d.settings.IntervalBlocks) - 1)
+	firstInterval := d.computeInterval(input.AnchorHeight + bitcoin.Height(d.settings.IntervalBlocks) - 1)
 	if d.interval < firstInterval {
 		return false
 	}

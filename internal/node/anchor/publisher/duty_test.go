@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -36,7 +36,7 @@ func TestDutyRotatesOncePerInterval(t *testing.T) {
 	d, input := newLastDuty(t)
 	d.settings.IntervalBlocks = 2
 	var delays []int
-	for height := range external.Height(10) {
+	for height := range bitcoin.Height(10) {
 		d.observeTip(height)
 		delays = append(delays, getDelay(d, input))
 	}
@@ -66,7 +66,7 @@ func TestEachMissedIntervalRequiresOneMoreAnnouncement(t *testing.T) {
 	d.observeAnnouncement(d.ring[0], 1000, 10)
 	d.observeAnnouncement(d.ring[1], 1000, 10)
 	for missedCount, expected := range []int{noTurn, noTurn, 1} {
-		d.observeTip(external.Height(4 * missedCount))
+		d.observeTip(bitcoin.Height(4 * missedCount))
 		input.Checkpoint.Height = protocol.Height(10 * (missedCount + 1))
 		require.Equal(t, expected, getDelay(d, input))
 	}

@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
@@ -25,7 +25,7 @@ const (
 type feeMarket struct {
 	fee int64
 	// anchorHeight is Input.AnchorHeight at the last update.
-	anchorHeight external.Height
+	anchorHeight bitcoin.Height
 	// samples are anchors with one input in the last scanned block, and lowestFee their lowest fee, or 0.
 	samples   []*wire.MsgTx
 	lowestFee int64
@@ -44,7 +44,7 @@ func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 }
 
 // readFees finds lowestFee. view contains the last scanned block.
-func (m *feeMarket) readFees(view external.View) error {
+func (m *feeMarket) readFees(view bitcoin.View) error {
 	m.lowestFee = 0
 	for _, transaction := range m.samples {
 		input, err := view.GetOutput(transaction.TxIn[0].PreviousOutPoint)
@@ -74,7 +74,7 @@ func (p *Publisher) updateMarketFee(input Input) {
 	market := &p.market
 	if input.AnchorHeight == p.tip.Height && input.AnchorHeight > market.anchorHeight && market.lowestFee > 0 {
 		limit := p.computeBaseFee(input)
-		if input.AnchorHeight-market.anchorHeight > external.Height(p.config.Settings.IntervalBlocks) {
+		if input.AnchorHeight-market.anchorHeight > bitcoin.Height(p.config.Settings.IntervalBlocks) {
 			limit *= 2
 		}
 		market.fee = min(market.lowestFee, limit) * (marketDecayDivisor - 1) / marketDecayDivisor

@@ -24,7 +24,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -55,7 +55,7 @@ type Input struct {
 	// MinedHeight is the highest local height that anyone has anchored on the live chain.
 	MinedHeight protocol.Height
 	// AnchorHeight is the external height of that anchor, at most that of the tip.
-	AnchorHeight external.Height
+	AnchorHeight bitcoin.Height
 	// RingSeed is the hash of the live chain's block at GetRingSeedHeight.
 	RingSeed chainhash.Hash
 	// PeerFeeRate is the lowest fee rate that an external peer accepts, in satoshis per 1,000 virtual bytes.
@@ -84,7 +84,7 @@ type followedAnchor struct {
 	transaction *wire.MsgTx
 	fee         int64
 	// sentHeight is the tip's height when transaction was signed.
-	sentHeight external.Height
+	sentHeight bitcoin.Height
 	// wasMined is set once the input has been seen spent, so on a pending anchor it means orphaned.
 	wasMined bool
 	// descendantFees is the sum of the fees of later anchors that were orphaned with this one.
@@ -103,7 +103,7 @@ type Publisher struct {
 
 	scannedHash       chainhash.Hash
 	unsavedBlockCount int
-	tip               external.BlockRef
+	tip               bitcoin.BlockRef
 
 	mined   []*followedAnchor // on the live chain, oldest first
 	pending *followedAnchor
@@ -148,7 +148,7 @@ func (p *Publisher) IsWalletScript(script []byte) bool { return bytes.Equal(scri
 
 // ScanBlock finds the wallet's coins in block. The caller passes the live chain's blocks in
 // ascending order, from the fork point after a reorg, and may omit pruned ones.
-func (p *Publisher) ScanBlock(ref external.BlockRef, block *wire.MsgBlock) {
+func (p *Publisher) ScanBlock(ref bitcoin.BlockRef, block *wire.MsgBlock) {
 	p.wallet.scanBlock(ref.Height, block)
 	p.market.scanBlock(p.codec, block)
 	p.scannedHash = ref.Hash
@@ -156,14 +156,14 @@ func (p *Publisher) ScanBlock(ref external.BlockRef, block *wire.MsgBlock) {
 }
 
 // AddCoin adds an output that pays the wallet in a block that is not scanned. ObserveTip must follow.
-func (p *Publisher) AddCoin(outpoint wire.OutPoint, height external.Height) {
+func (p *Publisher) AddCoin(outpoint wire.OutPoint, height bitcoin.Height) {
 	p.wallet.coins = append(p.wallet.coins, coin{outpoint: outpoint, seenHeight: height})
 	p.unsavedBlockCount = maxUnsavedBlocks // no scan finds the coin again, so the next Step saves it
 }
 
 // ObserveTip updates the coins and the followed anchors from view, which answers at the live tip.
 // The caller calls it before the first Step, and between every ScanBlock and the next Step.
-func (p *Publisher) ObserveTip(view external.View, executedPin external.BlockRef) error {
+func (p *Publisher) ObserveTip(view bitcoin.View, executedPin bitcoin.BlockRef) error {
 	if err := cmp.Or(p.wallet.refreshCoins(view, p.isFollowedInput), p.market.readFees(view)); err != nil {
 		return err
 	}
@@ -187,14 +187,14 @@ func (p *Publisher) classifyAnchors() {
 	for _, followed := range anchors {
 		input := p.wallet.getCoin(followed.getInput())
 		switch {
-		case input.atTip.Status == external.StatusRecentlySpent:
+		case input.atTip.Status == bitcoin.StatusRecentlySpent:
 			if !followed.wasMined {
 				followed.wasMined, p.status.Rejection = true, nil
 			}
 			p.mined = append(p.mined, followed)
 		case p.pending == nil && p.wallet.isSpendable(input):
 			p.pending = followed
-		case p.pending != nil && input.atTip.Status == external.StatusAbsent:
+		case p.pending != nil && input.atTip.Status == bitcoin.StatusAbsent:
 			p.pending.descendantFees += followed.fee
 		}
 	}

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
@@ -37,7 +37,7 @@ func newHarness(t testing.TB) *harness {
 }
 
 func (h *harness) newFunding(values ...int64) *wire.MsgTx {
-	transaction := externaltest.NewTransaction([]wire.OutPoint{{Hash: h.Tip.Ref.Hash}})
+	transaction := bitcointest.NewTransaction([]wire.OutPoint{{Hash: h.Tip.Ref.Hash}})
 	for _, value := range values {
 		transaction.AddTxOut(wire.NewTxOut(value, h.wallet.script))
 	}
@@ -125,7 +125,7 @@ func TestWalletListsOnlyItsLargestCoinsUntilTheyAreSpent(t *testing.T) {
 	for vout, txid := uint32(0), large.TxHash(); vout < maxUnspentCoins; vout++ {
 		outpoints = append(outpoints, wire.OutPoint{Hash: txid, Index: vout})
 	}
-	h.mineAndStep(externaltest.NewTransaction(outpoints, externaltest.NewOutput(1)))
+	h.mineAndStep(bitcointest.NewTransaction(outpoints, bitcointest.NewOutput(1)))
 	require.True(t, h.NeedsCoinSearch())
 	h.FinishCoinSearch()
 	require.False(t, h.NeedsCoinSearch())

@@ -22,7 +22,7 @@ type Settings struct {
 	MaxFee int64 `toml:"max_fee" comment:"Caps the fee of one anchor, in satoshis."`
 }
 
-// DefaultSettings returns the settings that journal/lag-and-anchoring.md measures.
+// DefaultSettings returns the settings that journal/decisions/lag-and-anchoring.md measures.
 func DefaultSettings() Settings {
 	return Settings{
 		IntervalBlocks: 1,

@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // relayPolicyPhrase is how btcd describes an OP_RETURN above 80 bytes.
@@ -20,7 +20,7 @@ func (p *Publisher) GetStatus() pinapi.PublisherStatus {
 	if p.pending != nil {
 		checkpoint, _ := p.codec.DecodeScript(p.pending.transaction.TxOut[anchorVout].PkScript)
 		status.Pending = &pinapi.PendingAnchor{
-			Txid:        external.ToDisplayOrder(p.pending.transaction.TxHash()),
+			Txid:        bitcoin.ToDisplayOrder(p.pending.transaction.TxHash()),
 			LocalHeight: uint64(checkpoint.Height),
 			Fee:         p.pending.fee,
 			IsAtMaxFee:  p.pending.fee >= p.config.Settings.MaxFee,

@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -58,13 +58,13 @@ type walletRecord struct {
 
 type coinRecord struct {
 	Outpoint   wire.OutPoint
-	SeenHeight external.Height
+	SeenHeight bitcoin.Height
 }
 
 type anchorRecord struct {
 	Transaction []byte
 	Fee         uint64
-	SentHeight  external.Height
+	SentHeight  bitcoin.Height
 }
 
 // OpenStore creates directory if necessary, and returns the store of the wallet that config identifies.

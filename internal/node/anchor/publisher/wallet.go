@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
@@ -26,9 +26,9 @@ const (
 type coin struct {
 	outpoint wire.OutPoint
 	// seenHeight is the external height at which the wallet learned of the coin.
-	seenHeight external.Height
+	seenHeight bitcoin.Height
 	// atTip is the index's answer at the live tip.
-	atTip external.Output
+	atTip bitcoin.Output
 }
 
 // wallet lists the outpoints that may hold its funds. The output index at the live tip is the only
@@ -47,7 +47,7 @@ type wallet struct {
 
 // scanBlock adds the outputs of block that pay the wallet. For an anchor it also adds the inputs,
 // whose own blocks may be pruned.
-func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
+func (w *wallet) scanBlock(height bitcoin.Height, block *wire.MsgBlock) {
 	for _, transaction := range btcutil.NewBlock(block).Transactions() {
 		inputs, outputs := transaction.MsgTx().TxIn, transaction.MsgTx().TxOut
 		for vout, output := range outputs {
@@ -66,7 +66,7 @@ func (w *wallet) scanBlock(height external.Height, block *wire.MsgBlock) {
 
 // refreshCoins reads every coin's status from view, removes duplicates and applies
 // maxInactiveCoins and maxUnspentCoins. The latter excludes no coin for which isInput holds.
-func (w *wallet) refreshCoins(view external.View, isInput func(wire.OutPoint) bool) error {
+func (w *wallet) refreshCoins(view bitcoin.View, isInput func(wire.OutPoint) bool) error {
 	scriptHash := sha256.Sum256(w.script)
 	isListed := make(map[wire.OutPoint]bool, len(w.coins))
 	var unspent, inactive []coin
@@ -79,7 +79,7 @@ func (w *wallet) refreshCoins(view external.View, isInput func(wire.OutPoint) bo
 		if c.atTip, err = view.GetOutput(c.outpoint); err != nil {
 			return fmt.Errorf("read anchor wallet output %s: %w", c.outpoint, err)
 		}
-		if c.atTip.Status != external.StatusUnspent {
+		if c.atTip.Status != bitcoin.StatusUnspent {
 			inactive = append(inactive, c)
 		} else if c.atTip.ScriptHash == scriptHash {
 			unspent = append(unspent, c)
@@ -95,14 +95,14 @@ func (w *wallet) refreshCoins(view external.View, isInput func(wire.OutPoint) bo
 	return nil
 }
 
-func (c coin) getLastActiveHeight() external.Height { return max(c.seenHeight, c.atTip.SpentHeight) }
+func (c coin) getLastActiveHeight() bitcoin.Height { return max(c.seenHeight, c.atTip.SpentHeight) }
 
 // MayHaveForgottenCoins reports whether a reorg from tipHeight down to forkHeight can restore a coin that the
 // wallet no longer lists. It must precede ObserveTip for the new branch.
-func (p *Publisher) MayHaveForgottenCoins(forkHeight, tipHeight external.Height) bool {
+func (p *Publisher) MayHaveForgottenCoins(forkHeight, tipHeight bitcoin.Height) bool {
 	laterCount := 0
 	for _, c := range p.wallet.coins {
-		if c.atTip.Status != external.StatusUnspent && c.getLastActiveHeight() > forkHeight {
+		if c.atTip.Status != bitcoin.StatusUnspent && c.getLastActiveHeight() > forkHeight {
 			laterCount++
 		}
 	}
@@ -132,7 +132,7 @@ func (w *wallet) getCoin(outpoint wire.OutPoint) coin {
 
 func (w *wallet) isSpendable(c coin) bool {
 	isMature := !c.atTip.Coinbase || c.atTip.Confirmations >= w.coinbaseMaturity
-	return c.atTip.Status == external.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
+	return c.atTip.Status == bitcoin.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
 }
 
 // selectOldestCoin returns the zero coin if none is spendable. The oldest is the least exposed to a reorg, and spending

@@ -5,9 +5,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -76,7 +76,7 @@ func (c candidate) isClaimedBy(claim *protocol.AnchorClaim) bool {
 
 // isDeep reports whether the index shows candidate with the confirmation depth, for a pin at
 // pinHeight on the chain of branch.
-func (c Claims) isDeep(candidate candidate, branch *headertree.Node, pinHeight external.Height) bool {
+func (c Claims) isDeep(candidate candidate, branch *headertree.Node, pinHeight bitcoin.Height) bool {
 	confirmations := int64(pinHeight) - int64(candidate.block.Height()) + 1
 	return confirmations >= int64(c.rules.ConfirmationDepth) && confirmations <= int64(c.rules.SpentWindow) &&
 		branch.Contains(candidate.block)

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/duty"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -45,7 +45,7 @@ func (c Claims) GetBacklog(tree *headertree.Tree) duty.Backlog {
 
 // ObserveReports adds the reported anchors that view, which answers at pin, confirms. A report costs a pairing
 // check only if its output exists and no candidate is as good, and a failed check silences its sender.
-func (t *Tracker) ObserveReports(reports []Report, pin *headertree.Node, view external.View) error {
+func (t *Tracker) ObserveReports(reports []Report, pin *headertree.Node, view bitcoin.View) error {
 	decodeScript := func(report Report) anchorscript.Anchor {
 		decoded, _ := t.decodeScript(report.Claim.Script)
 		return decoded
@@ -63,7 +63,7 @@ func (t *Tracker) ObserveReports(reports []Report, pin *headertree.Node, view ex
 		isAsGood := func(c candidate) bool {
 			return c.Height >= certified.Height && c.block.Height() <= output.Height && pin.Contains(c.block) &&
 				(t.frontier.IsRaisedBy(c.Anchor, c.block.Height()) || !t.frontier.IsRaisedBy(certified, output.Height)) &&
-				pin.Height()-c.block.Height() < external.Height(t.network.External.SpentWindow)
+				pin.Height()-c.block.Height() < bitcoin.Height(t.network.External.SpentWindow)
 		}
 		if output.ScriptHash != sha256.Sum256(report.Claim.Script) || output.Height <= t.GetRetentionFloor() || slices.ContainsFunc(t.candidates, isAsGood) {
 			continue

@@ -7,7 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"

@@ -15,9 +15,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/anchor"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -66,7 +66,7 @@ type Tracker struct {
 	executed protocol.PayloadHeader
 	frontier anchor.Frontier
 	// recordHeight is the external height of the last accepted anchor, or that of the genesis pin.
-	recordHeight external.Height
+	recordHeight bitcoin.Height
 }
 
 // New returns a tracker at the genesis state.
@@ -124,20 +124,20 @@ func (t *Tracker) ObserveState(head protocol.PayloadHeader, storage anchor.Reade
 }
 
 // GetClaimFloor returns the external height at and below which no claim is valid, so that the tracker ignores blocks.
-func (t *Tracker) GetClaimFloor() external.Height {
-	return t.executed.Pin.Height - min(t.executed.Pin.Height, external.Height(t.network.External.SpentWindow))
+func (t *Tracker) GetClaimFloor() bitcoin.Height {
+	return t.executed.Pin.Height - min(t.executed.Pin.Height, bitcoin.Height(t.network.External.SpentWindow))
 }
 
 // GetRetentionFloor returns the external height at and below which the tracker keeps only possible conflicts.
-func (t *Tracker) GetRetentionFloor() external.Height {
-	retainedCount := external.Height(t.network.External.ConfirmationDepth + retentionBlocks)
+func (t *Tracker) GetRetentionFloor() bitcoin.Height {
+	retainedCount := bitcoin.Height(t.network.External.ConfirmationDepth + retentionBlocks)
 	return max(t.GetClaimFloor(), t.executed.Pin.Height-min(t.executed.Pin.Height, retainedCount))
 }
 
 // MinedAnchor locates an anchor in both chains.
 type MinedAnchor struct {
 	Height         protocol.Height
-	ExternalHeight external.Height
+	ExternalHeight bitcoin.Height
 }
 
 // FindLatestAnchor returns the anchor of the highest local height of this node's history, at any

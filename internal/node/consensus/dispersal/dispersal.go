@@ -23,7 +23,7 @@ const (
 	// the faster 8-bit code. With a third or more as data shards, it holds this many shards.
 	maxGF8Shards = 192
 	// Above minSampleSize validators only a sample relays: a third of them, and at least that many.
-	// A message costs much more CPU time than its bytes. See journal/message-count.md.
+	// A message costs much more CPU time than its bytes. See journal/decisions/message-count.md.
 	minSampleSize = 48
 )
 

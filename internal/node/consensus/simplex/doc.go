@@ -1,5 +1,5 @@
 // Package simplex implements consensus.Engine with the Simplex protocol. docs/consensus.md
-// describes the protocol, and journal/simplex.md the measurements behind it.
+// describes the protocol, and journal/decisions/simplex.md the measurements behind it.
 //
 // Machine is the whole protocol as a deterministic state machine: events in, effects out, with no
 // clock, I/O or goroutine. Engine runs it on a p2p.Mesh and a Pebble store; package simulation

@@ -1,5 +1,5 @@
 // Package executiontest runs a real execution.Chain in a temporary directory, on the views of an
-// externaltest.Chain. Its payloads have pin proofs without a certificate, which execution never reads.
+// bitcointest.Chain. Its payloads have pin proofs without a certificate, which execution never reads.
 package executiontest
 
 import (
@@ -17,8 +17,8 @@ import (
 	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -50,7 +50,7 @@ type Harness struct {
 	Chain *execution.Chain
 	// Config opened Chain. Changes take effect in Reopen.
 	Config   execution.Config
-	External *externaltest.Chain
+	External *bitcointest.Chain
 	Accounts []*Account
 
 	t testing.TB
@@ -62,7 +62,7 @@ func NewHarness(t testing.TB, edits ...func(*protocol.Genesis)) *Harness {
 	t.Helper()
 	harness := &Harness{t: t}
 	harness.Fixture = protocoltest.NewFixture(t, ValidatorCount, append([]func(*protocol.Genesis){harness.fundAccounts}, edits...)...)
-	harness.External = externaltest.NewChain(harness.Network.External.SpentWindow)
+	harness.External = bitcointest.NewChain(harness.Network.External.SpentWindow)
 	harness.Config = execution.Config{
 		Network:      harness.Network,
 		Directory:    t.TempDir(),
@@ -128,7 +128,7 @@ func (h *Harness) GetHeadPayload() *protocol.SealedPayload {
 
 // NewPayload returns an unsealed child of parent. A nil pin keeps the parent's; a pin on another
 // branch is a reorg.
-func (h *Harness) NewPayload(parent *protocol.SealedPayload, pin *externaltest.Block, transactions ...[]byte) *protocol.Payload {
+func (h *Harness) NewPayload(parent *protocol.SealedPayload, pin *bitcointest.Block, transactions ...[]byte) *protocol.Payload {
 	h.t.Helper()
 	payload := parent.NewChild(parent.Timestamp + BlockInterval)
 	payload.Transactions = transactions
@@ -162,7 +162,7 @@ func (h *Harness) ExecutePayload(payload *protocol.SealedPayload) *execution.Blo
 }
 
 // ExecuteBlock executes a child of the head with the given pin, which may be nil, and transactions.
-func (h *Harness) ExecuteBlock(pin *externaltest.Block, transactions ...[]byte) *execution.Block {
+func (h *Harness) ExecuteBlock(pin *bitcointest.Block, transactions ...[]byte) *execution.Block {
 	h.t.Helper()
 	return h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), pin, transactions...).Seal())
 }

@@ -21,10 +21,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
@@ -207,16 +207,16 @@ func TestCutDoesNotDependOnThreadsOrRestarts(t *testing.T) {
 // hookedViews calls onGetHeader for each query of a header.
 type hookedViews struct {
 	execution.Views
-	external.View
-	onGetHeader func(external.Height)
+	bitcoin.View
+	onGetHeader func(bitcoin.Height)
 }
 
-func (v hookedViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (view external.View, err error) {
+func (v hookedViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (view bitcoin.View, err error) {
 	v.View, err = v.Views.WaitView(ctx, pinHash)
 	return v, err
 }
 
-func (v hookedViews) GetHeader(height external.Height) (wire.BlockHeader, bool) {
+func (v hookedViews) GetHeader(height bitcoin.Height) (wire.BlockHeader, bool) {
 	v.onGetHeader(height)
 	return v.View.GetHeader(height)
 }
@@ -231,7 +231,7 @@ func TestBlockDoesNotWaitForARunOnStaleState(t *testing.T) {
 	staleRunStarted, blockEnded := make(chan struct{}), make(chan struct{})
 	defer close(blockEnded)
 	reportStart := sync.OnceFunc(func() { close(staleRunStarted) })
-	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height external.Height) {
+	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height bitcoin.Height) {
 		if height == staleHeight {
 			reportStart()
 			<-blockEnded
@@ -251,7 +251,7 @@ func TestRunsOfCutEntriesAreRateLimited(t *testing.T) {
 	code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).StaticCall(nil, system.Address, 0, 36, 0, 0).Op(vm.INVALID)
 	h, binding := newHarness(t, workload{code: code.Bytes()}, 4), contracts.NewIExternalChain()
 	var cutRunCount atomic.Int64
-	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height external.Height) {
+	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height bitcoin.Height) {
 		if height == cutHeight {
 			cutRunCount.Add(1)
 		}

@@ -20,12 +20,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/execution/meter"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -86,7 +86,7 @@ func exhaustUnpaidRuns(t *testing.T, h *executiontest.Harness, onGetHeader func(
 	const paidHeight, cutHeight = 101, 102
 	cutRunStarted := make(chan struct{})
 	h.Config.ThreadCount = 4
-	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height external.Height) {
+	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height bitcoin.Height) {
 		switch height {
 		case paidHeight:
 			<-cutRunStarted

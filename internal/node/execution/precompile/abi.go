@@ -10,7 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 )
 
-// A call costs baseGas plus its method's itemGas for each item. See journal/parallel-execution.md.
+// A call costs baseGas plus its method's itemGas for each item. See journal/decisions/parallel-execution.md.
 const (
 	baseGas   = 100
 	lookupGas = 400

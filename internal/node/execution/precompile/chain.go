@@ -6,16 +6,16 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 func (c *Contract) getPin([]byte) ([]byte, error) {
 	pin := c.view.Pin()
 	return abiword.Join(
 		abiword.FromUint(pin.Height),
-		external.ToDisplayOrder(pin.Hash),
+		bitcoin.ToDisplayOrder(pin.Hash),
 		common.BigToHash(pin.Work),
 		abiword.FromUint(c.records.GetPinMovedAt()),
 		abiword.FromUint(c.records.CountReorgs()),
@@ -39,7 +39,7 @@ func (c *Contract) getSpentWindow([]byte) ([]byte, error) {
 //	| block hash | offset = 64 | length = 80 | header, 80 | zero, 16 |
 func (c *Contract) getHeader(argument []byte) ([]byte, error) {
 	const encodingBytes = 6 * abiword.Size
-	height, isValid := parseUint[external.Height](argument)
+	height, isValid := parseUint[bitcoin.Height](argument)
 	if !isValid {
 		return nil, errMalformedInput
 	}
@@ -48,7 +48,7 @@ func (c *Contract) getHeader(argument []byte) ([]byte, error) {
 		return nil, errHeightAbovePin
 	}
 	encoding := bytes.NewBuffer(abiword.Join(
-		external.ToDisplayOrder(header.BlockHash()),
+		bitcoin.ToDisplayOrder(header.BlockHash()),
 		abiword.FromUint[uint8](2*abiword.Size),
 		abiword.FromUint[uint8](wire.MaxBlockHeaderPayload),
 	))
@@ -59,7 +59,7 @@ func (c *Contract) getHeader(argument []byte) ([]byte, error) {
 }
 
 func (c *Contract) isOnPinnedChain(blockHash []byte) ([]byte, error) {
-	return abiword.Join(abiword.FromBool(c.view.ContainsBlock(external.FromDisplayOrder([32]byte(blockHash))))), nil
+	return abiword.Join(abiword.FromBool(c.view.ContainsBlock(bitcoin.FromDisplayOrder([32]byte(blockHash))))), nil
 }
 
 func (c *Contract) getReorg(argument []byte) ([]byte, error) {

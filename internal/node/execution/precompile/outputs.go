@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 const bitsPerWord = 8 * abiword.Size
@@ -39,7 +39,7 @@ func (c *Contract) isUnspent(id []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.encodeTuple(abiword.FromBool(outputs[0].Status == external.StatusUnspent)), nil
+	return c.encodeTuple(abiword.FromBool(outputs[0].Status == bitcoin.StatusUnspent)), nil
 }
 
 func (c *Contract) getConfirmations(txid []byte) ([]byte, error) {
@@ -77,7 +77,7 @@ func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
 	}
 	encoding, bitmap := newDynamicResult((len(outputs)+bitsPerWord-1)/bitsPerWord, abiword.Size)
 	for index := range outputs {
-		if outputs[index].Status == external.StatusUnspent {
+		if outputs[index].Status == bitcoin.StatusUnspent {
 			word, bit := bitmap[index/bitsPerWord*abiword.Size:], index%bitsPerWord
 			word[abiword.Size-1-bit/8] |= 1 << (bit % 8)
 		}
@@ -90,7 +90,7 @@ func (c *Contract) getConfirmationsBatch(txids []byte) ([]byte, error) {
 	encoding, words := newDynamicResult(count, abiword.Size)
 	hashes, confirmations := make([]chainhash.Hash, count), make([]uint32, count)
 	for index := range hashes {
-		hashes[index] = external.FromDisplayOrder([32]byte(txids[index*abiword.Size:]))
+		hashes[index] = bitcoin.FromDisplayOrder([32]byte(txids[index*abiword.Size:]))
 	}
 	c.queryCount += uint64(count)
 	if err := c.view.GetConfirmationsBatch(hashes, confirmations); err != nil {
@@ -104,38 +104,38 @@ func (c *Contract) getConfirmationsBatch(txids []byte) ([]byte, error) {
 
 // decodeOutpoint reads the txid from the first word of encoding.
 func decodeOutpoint(encoding []byte, vout uint32) wire.OutPoint {
-	return wire.OutPoint{Hash: external.FromDisplayOrder([32]byte(encoding)), Index: vout}
+	return wire.OutPoint{Hash: bitcoin.FromDisplayOrder([32]byte(encoding)), Index: vout}
 }
 
 func (c *Contract) lookUpConfirmations(txid []byte) (uint32, error) {
 	c.queryCount++
-	return c.view.GetConfirmations(external.FromDisplayOrder([32]byte(txid)))
+	return c.view.GetConfirmations(bitcoin.FromDisplayOrder([32]byte(txid)))
 }
 
 // lookUpIDs returns the outputs of concatenated ids, in a buffer that the next call overwrites.
-func (c *Contract) lookUpIDs(ids []byte) ([]external.Output, error) {
+func (c *Contract) lookUpIDs(ids []byte) ([]bitcoin.Output, error) {
 	c.ids = c.ids[:0]
 	for id := range slices.Chunk(ids, abiword.Size) {
-		c.ids = append(c.ids, external.OutputID(id))
+		c.ids = append(c.ids, bitcoin.OutputID(id))
 	}
 	return c.readOutputs()
 }
 
 // readOutputs returns the outputs of c.ids, in a buffer that the next call overwrites.
-func (c *Contract) readOutputs() ([]external.Output, error) {
+func (c *Contract) readOutputs() ([]bitcoin.Output, error) {
 	outputs := c.prepareOutputs(len(c.ids))
 	return outputs, c.view.GetOutputsByID(c.ids, outputs)
 }
 
 // prepareOutputs counts lookupCount lookups, and returns the zeroed buffer for their answers.
-func (c *Contract) prepareOutputs(lookupCount int) []external.Output {
-	c.outputs = append(c.outputs[:0], make([]external.Output, lookupCount)...)
+func (c *Contract) prepareOutputs(lookupCount int) []bitcoin.Output {
+	c.outputs = append(c.outputs[:0], make([]bitcoin.Output, lookupCount)...)
 	c.queryCount += uint64(lookupCount)
 	return c.outputs
 }
 
 // encodeOutput returns output as IExternalChain.Output.
-func (c *Contract) encodeOutput(output *external.Output) []byte {
+func (c *Contract) encodeOutput(output *bitcoin.Output) []byte {
 	return c.encodeTuple(
 		output.ID,
 		abiword.FromUint(output.Status),
@@ -148,7 +148,7 @@ func (c *Contract) encodeOutput(output *external.Output) []byte {
 	)
 }
 
-func encodePackedOutputs(outputs []external.Output) []byte {
+func encodePackedOutputs(outputs []bitcoin.Output) []byte {
 	encoding, packed := newDynamicResult(2*len(outputs), abiword.Size)
 	for index := range outputs {
 		putPackedOutput(packed, index, &outputs[index])
@@ -159,7 +159,7 @@ func encodePackedOutputs(outputs []external.Output) []byte {
 // putPackedOutput stores the two words of a batch answer: the summary, then the script hash. The summary is
 //
 //	| zero, 10 | coinbase, 1 | status, 1 | spent height, 4 | confirmations, 4 | height, 4 | value, 8 |
-func putPackedOutput(packed []byte, index int, output *external.Output) {
+func putPackedOutput(packed []byte, index int, output *bitcoin.Output) {
 	var summary [abiword.Size]byte
 	if output.Coinbase {
 		summary[10] = 1

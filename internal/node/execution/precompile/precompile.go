@@ -19,9 +19,9 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // Call is one query with its answer, both in the ABI encoding.
@@ -40,7 +40,7 @@ type Contract struct {
 	Precompiles vm.PrecompiledContracts
 
 	evm     *vm.EVM
-	view    external.View
+	view    bitcoin.View
 	records system.Records
 	slots   slotReader
 
@@ -60,14 +60,14 @@ type Contract struct {
 	digestPrefix [9]byte
 	staticResult []byte
 	storedIDs    []common.Hash
-	ids          []external.OutputID
+	ids          []bitcoin.OutputID
 	outpoints    []wire.OutPoint
-	outputs      []external.Output
+	outputs      []bitcoin.Output
 }
 
 // Install adds the precompile to evm, and makes its address warm in every transaction. The
 // caller keeps ownership of view.
-func Install(evm *vm.EVM, view external.View, records system.Records) *Contract {
+func Install(evm *vm.EVM, view bitcoin.View, records system.Records) *Contract {
 	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
 	contract.digestInput = bufio.NewWriter(contract.digest)
 	contract.Precompiles = vm.ActivePrecompiledContracts(evm.GetRules())

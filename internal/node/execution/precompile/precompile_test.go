@@ -18,11 +18,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/execution/system/systemtest"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -30,7 +30,7 @@ var binding = contracts.NewIExternalChain()
 
 // fixture is a pinned chain with an output of every status, and one recorded reorg.
 type fixture struct {
-	view    external.View
+	view    bitcoin.View
 	records system.Records
 	// outpoints are recently spent, unspent, unspendable, a coinbase, an absent vout, a txid that
 	// differs from a real one in its last displayed byte, and coinbases with 99 and 100 confirmations.
@@ -57,28 +57,28 @@ func (s fixtureState) GetState(address common.Address, slot common.Hash) (value 
 }
 
 func newFixture() *fixture {
-	chain := externaltest.NewChain(spentWindow)
+	chain := bitcointest.NewChain(spentWindow)
 	tip := chain.MineEmptyBlocks(chain.Genesis, 100)
-	payment := chain.NewPayment(tip, externaltest.NewOutput(1000), externaltest.NewOutput(1<<32+7), wire.NewTxOut(0, []byte{txscript.OP_RETURN}))
+	payment := chain.NewPayment(tip, bitcointest.NewOutput(1000), bitcointest.NewOutput(1<<32+7), wire.NewTxOut(0, []byte{txscript.OP_RETURN}))
 	tip = chain.MineBlock(tip, payment)
-	tip = chain.MineBlock(tip, externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(payment, 0)}, externaltest.NewOutput(900)))
+	tip = chain.MineBlock(tip, bitcointest.NewTransaction([]wire.OutPoint{bitcointest.GetOutpoint(payment, 0)}, bitcointest.NewOutput(900)))
 	pin := chain.MineEmptyBlocks(tip, 3)
 
 	f := &fixture{view: chain.NewView(pin), records: system.Records{Storage: systemtest.MemoryStorage{}}}
 	for vout := range 3 {
-		f.outpoints = append(f.outpoints, externaltest.GetOutpoint(payment, vout))
+		f.outpoints = append(f.outpoints, bitcointest.GetOutpoint(payment, vout))
 	}
 	altered := f.outpoints[1]
 	altered.Hash[0] ^= 1
-	f.outpoints = append(f.outpoints, externaltest.GetOutpoint(tip.Transactions[0], 0), externaltest.GetOutpoint(payment, 3), altered)
-	for _, block := range []*externaltest.Block{pin, pin.Parent, chain.MineBlock(pin), chain.MineBlock(pin.Parent)} {
-		f.blockHashes = append(f.blockHashes, external.ToDisplayOrder(block.Ref.Hash))
+	f.outpoints = append(f.outpoints, bitcointest.GetOutpoint(tip.Transactions[0], 0), bitcointest.GetOutpoint(payment, 3), altered)
+	for _, block := range []*bitcointest.Block{pin, pin.Parent, chain.MineBlock(pin), chain.MineBlock(pin.Parent)} {
+		f.blockHashes = append(f.blockHashes, bitcoin.ToDisplayOrder(block.Ref.Hash))
 	}
-	f.outpoints = append(f.outpoints, externaltest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 98).Transactions[0], 0),
-		externaltest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 99).Transactions[0], 0))
+	f.outpoints = append(f.outpoints, bitcointest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 98).Transactions[0], 0),
+		bitcointest.GetOutpoint(pin.Ancestor(pin.Ref.Height - 99).Transactions[0], 0))
 	f.storedIDs = systemtest.MemoryStorage{}
 	for slot := range int64(300) {
-		f.storedIDs[common.BigToHash(big.NewInt(slot))] = common.Hash(external.NewOutputID(f.outpoints[int(slot)%len(f.outpoints)]))
+		f.storedIDs[common.BigToHash(big.NewInt(slot))] = common.Hash(bitcoin.NewOutputID(f.outpoints[int(slot)%len(f.outpoints)]))
 	}
 	f.records.RecordStall(pinMovedAt, pinMovedAt)
 	f.records.SetPinMovedAt(pinMovedAt)
@@ -118,8 +118,8 @@ func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 		packed     []byte
 	)
 	for _, outpoint := range outpoints {
-		id, txid := external.NewOutputID(outpoint), external.ToDisplayOrder(outpoint.Hash)
-		ids, txids, packed = append(ids, id), append(txids, txid), slices.Concat(packed, txid[:], id[external.OutputIDPrefixBytes:])
+		id, txid := bitcoin.NewOutputID(outpoint), bitcoin.ToDisplayOrder(outpoint.Hash)
+		ids, txids, packed = append(ids, id), append(txids, txid), slices.Concat(packed, txid[:], id[bitcoin.OutputIDPrefixBytes:])
 		inputs = append(inputs, binding.PackGetOutput(txid, outpoint.Index), binding.PackGetOutputById(id), binding.PackIsUnspent(id), binding.PackGetConfirmations(txid))
 	}
 	return append(inputs, binding.PackGetOutputBatch(packed), binding.PackGetOutputByIdBatch(ids), binding.PackIsUnspentBatch(ids), binding.PackGetConfirmationsBatch(txids))
@@ -191,8 +191,8 @@ func FuzzRun(f *testing.F) {
 
 func TestTxidThatDiffersInLastByteIsNotFound(t *testing.T) {
 	f := newFixture()
-	txid := external.ToDisplayOrder(f.outpoints[5].Hash)
-	require.Equal(t, external.NewOutputID(f.outpoints[1]), external.NewOutputID(f.outpoints[5]))
+	txid := bitcoin.ToDisplayOrder(f.outpoints[5].Hash)
+	require.Equal(t, bitcoin.NewOutputID(f.outpoints[1]), bitcoin.NewOutputID(f.outpoints[5]))
 	for _, input := range [][]byte{binding.PackGetOutput(txid, 1), binding.PackGetConfirmations(txid)} {
 		output, err := f.newContract().Run(input)
 		require.NoError(t, err)

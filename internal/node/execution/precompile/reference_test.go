@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 // reference answers one call with go-ethereum's reflective codec and the compiled ABI.
 type reference struct {
 	t     require.TestingT
-	view  external.View
+	view  bitcoin.View
 	state fixtureState
 
 	output       []byte
@@ -59,7 +59,7 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 	case "getOutputById":
 		return []any{convertOutput(r.lookUpID(arguments[0].([32]byte)))}
 	case "isUnspent":
-		return []any{r.lookUpID(arguments[0].([32]byte)).Status == external.StatusUnspent}
+		return []any{r.lookUpID(arguments[0].([32]byte)).Status == bitcoin.StatusUnspent}
 	case "getConfirmations":
 		confirmations := r.lookUpConfirmations(arguments[0].([32]byte))
 		return []any{confirmations, confirmations != 0}
@@ -80,7 +80,7 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 	case "getSpentWindow":
 		return []any{uint32(spentWindow)}
 	case "getHeader":
-		header, found := r.view.GetHeader(external.Height(arguments[0].(uint32)))
+		header, found := r.view.GetHeader(bitcoin.Height(arguments[0].(uint32)))
 		if !found {
 			r.revertReason = "height is above the pin"
 		}
@@ -88,7 +88,7 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 		require.NoError(r.t, header.Serialize(&encoding))
 		return []any{common.HexToHash(header.BlockHash().String()), encoding.Bytes()}
 	case "isOnPinnedChain":
-		return []any{r.view.ContainsBlock(external.FromDisplayOrder(arguments[0].([32]byte)))}
+		return []any{r.view.ContainsBlock(bitcoin.FromDisplayOrder(arguments[0].([32]byte)))}
 	case "getReorg":
 		if arguments[0].(uint64) != 0 {
 			r.revertReason = "reorg index is out of range"
@@ -118,9 +118,9 @@ func (r *reference) computeStoredSum(account common.Address, firstSlot common.Ha
 	value, excludedMask := new(big.Int), new(big.Int)
 	for index := range int(count) {
 		slot := common.BigToHash(new(big.Int).Add(firstSlot.Big(), big.NewInt(int64(index))))
-		output := r.lookUpID(external.OutputID(r.state.GetState(account, slot)))
+		output := r.lookUpID(bitcoin.OutputID(r.state.GetState(account, slot)))
 		isImmature := output.Coinbase && output.Confirmations < 100
-		if output.Status != external.StatusUnspent || isImmature || big.NewInt(int64(output.Confirmations)).Cmp(minConfirmations) < 0 {
+		if output.Status != bitcoin.StatusUnspent || isImmature || big.NewInt(int64(output.Confirmations)).Cmp(minConfirmations) < 0 {
 			excludedMask.SetBit(excludedMask, index, 1)
 		} else {
 			value.Add(value, new(big.Int).SetUint64(output.Value))
@@ -144,7 +144,7 @@ func (r *reference) computeWordBatch(method string, keys [][32]byte) any {
 			if index%256 == 0 {
 				integers = append(integers, new(big.Int))
 			}
-			if word := integers[index/256]; r.lookUpID(key).Status == external.StatusUnspent {
+			if word := integers[index/256]; r.lookUpID(key).Status == bitcoin.StatusUnspent {
 				word.SetBit(word, index%256, 1)
 			}
 		}
@@ -155,28 +155,28 @@ func (r *reference) computeWordBatch(method string, keys [][32]byte) any {
 	return integers
 }
 
-func (r *reference) lookUpOutpoint(txid [32]byte, vout uint32) external.Output {
+func (r *reference) lookUpOutpoint(txid [32]byte, vout uint32) bitcoin.Output {
 	r.lookupCount++
-	output, err := r.view.GetOutput(wire.OutPoint{Hash: external.FromDisplayOrder(txid), Index: vout})
+	output, err := r.view.GetOutput(wire.OutPoint{Hash: bitcoin.FromDisplayOrder(txid), Index: vout})
 	require.NoError(r.t, err)
 	return output
 }
 
-func (r *reference) lookUpID(id external.OutputID) external.Output {
+func (r *reference) lookUpID(id bitcoin.OutputID) bitcoin.Output {
 	r.lookupCount++
-	outputs := make([]external.Output, 1)
-	require.NoError(r.t, r.view.GetOutputsByID([]external.OutputID{id}, outputs))
+	outputs := make([]bitcoin.Output, 1)
+	require.NoError(r.t, r.view.GetOutputsByID([]bitcoin.OutputID{id}, outputs))
 	return outputs[0]
 }
 
 func (r *reference) lookUpConfirmations(txid [32]byte) uint32 {
 	r.lookupCount++
-	confirmations, err := r.view.GetConfirmations(external.FromDisplayOrder(txid))
+	confirmations, err := r.view.GetConfirmations(bitcoin.FromDisplayOrder(txid))
 	require.NoError(r.t, err)
 	return confirmations
 }
 
-func convertOutput(output external.Output) contracts.IExternalChainOutput {
+func convertOutput(output bitcoin.Output) contracts.IExternalChainOutput {
 	return contracts.IExternalChainOutput{
 		OutputId: output.ID, Status: uint8(output.Status), Value: output.Value, ScriptHash: output.ScriptHash,
 		Height: uint32(output.Height), Confirmations: output.Confirmations, Coinbase: output.Coinbase, SpentHeight: uint32(output.SpentHeight),
@@ -184,7 +184,7 @@ func convertOutput(output external.Output) contracts.IExternalChainOutput {
 }
 
 // packOutput follows the bit positions that IExternalChain.sol documents.
-func packOutput(output external.Output) [][32]byte {
+func packOutput(output bitcoin.Output) [][32]byte {
 	summary := new(big.Int).SetUint64(output.Value)
 	for firstBit, field := range map[uint]uint32{64: uint32(output.Height), 96: output.Confirmations, 128: uint32(output.SpentHeight), 160: uint32(output.Status)} {
 		summary.Or(summary, new(big.Int).Lsh(big.NewInt(int64(field)), firstBit))

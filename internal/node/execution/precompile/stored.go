@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // coinbaseMaturity is the confirmations that a coinbase output needs to be spendable, as in the Solidity library.
@@ -60,7 +60,7 @@ func (c *Contract) sumStoredSpendable(arguments []byte) ([]byte, error) {
 	c.slots.ReadSlots(account, common.Hash(arguments[firstSlotOffset:]), c.storedIDs)
 	c.ids = c.ids[:0]
 	for index := range c.storedIDs {
-		c.ids = append(c.ids, external.OutputID(c.storedIDs[index]))
+		c.ids = append(c.ids, bitcoin.OutputID(c.storedIDs[index]))
 	}
 	outputs, err := c.readOutputs()
 	if err != nil {
@@ -81,7 +81,7 @@ func (c *Contract) sumStoredSpendable(arguments []byte) ([]byte, error) {
 	return c.encodeTuple(value.Bytes32(), excludedMask.Bytes32()), nil
 }
 
-func isSpendable(output *external.Output, minConfirmations uint32) bool {
-	return output.Status == external.StatusUnspent && output.Confirmations >= minConfirmations &&
+func isSpendable(output *bitcoin.Output, minConfirmations uint32) bool {
+	return output.Status == bitcoin.StatusUnspent && output.Confirmations >= minConfirmations &&
 		(!output.Coinbase || output.Confirmations >= coinbaseMaturity)
 }

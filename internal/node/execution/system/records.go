@@ -12,9 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -41,11 +41,11 @@ const reorgWordCount = 9
 type Reorg struct {
 	LocalHeight  protocol.Height
 	OldPinHash   chainhash.Hash
-	OldPinHeight external.Height
+	OldPinHeight bitcoin.Height
 	NewPinHash   chainhash.Hash
-	NewPinHeight external.Height
+	NewPinHeight bitcoin.Height
 	ForkHash     chainhash.Hash
-	ForkHeight   external.Height
+	ForkHeight   bitcoin.Height
 	// Depth is OldPinHeight - ForkHeight.
 	Depth uint32
 	// Deep reports whether Depth is at least the confirmation depth.
@@ -56,9 +56,9 @@ type Reorg struct {
 func (r Reorg) EncodeABI() []byte {
 	return abiword.Join(
 		abiword.FromUint(r.LocalHeight),
-		external.ToDisplayOrder(r.OldPinHash), abiword.FromUint(r.OldPinHeight),
-		external.ToDisplayOrder(r.NewPinHash), abiword.FromUint(r.NewPinHeight),
-		external.ToDisplayOrder(r.ForkHash), abiword.FromUint(r.ForkHeight),
+		bitcoin.ToDisplayOrder(r.OldPinHash), abiword.FromUint(r.OldPinHeight),
+		bitcoin.ToDisplayOrder(r.NewPinHash), abiword.FromUint(r.NewPinHeight),
+		bitcoin.ToDisplayOrder(r.ForkHash), abiword.FromUint(r.ForkHeight),
 		abiword.FromUint(r.Depth), abiword.FromBool(r.Deep),
 	)
 }
@@ -93,12 +93,12 @@ func (r Records) GetReorg(index uint64) Reorg {
 	loadWord := func(wordIndex byte) common.Hash { return r.Load(deriveRecordKey(keyReorgWord, index, wordIndex)) }
 	return Reorg{
 		LocalHeight:  protocol.Height(abiword.ToUint64(loadWord(0))),
-		OldPinHash:   external.FromDisplayOrder(loadWord(1)),
-		OldPinHeight: external.Height(abiword.ToUint64(loadWord(2))),
-		NewPinHash:   external.FromDisplayOrder(loadWord(3)),
-		NewPinHeight: external.Height(abiword.ToUint64(loadWord(4))),
-		ForkHash:     external.FromDisplayOrder(loadWord(5)),
-		ForkHeight:   external.Height(abiword.ToUint64(loadWord(6))),
+		OldPinHash:   bitcoin.FromDisplayOrder(loadWord(1)),
+		OldPinHeight: bitcoin.Height(abiword.ToUint64(loadWord(2))),
+		NewPinHash:   bitcoin.FromDisplayOrder(loadWord(3)),
+		NewPinHeight: bitcoin.Height(abiword.ToUint64(loadWord(4))),
+		ForkHash:     bitcoin.FromDisplayOrder(loadWord(5)),
+		ForkHeight:   bitcoin.Height(abiword.ToUint64(loadWord(6))),
 		Depth:        uint32(abiword.ToUint64(loadWord(7))),
 		Deep:         abiword.ToUint64(loadWord(8)) != 0,
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -47,7 +47,7 @@ func GetAncestorHash(stateDB vm.StateDB, currentHeight, height protocol.Height) 
 // ApplyPayload records the pin move, reorg and anchor claim of a verified payload, and returns
 // the system logs. The history contract already holds the parent's hash, and view answers at the
 // payload's pin. An error is a local failure.
-func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.View, parentPin protocol.Pin, payload *protocol.Payload) ([]*types.Log, error) {
+func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view bitcoin.View, parentPin protocol.Pin, payload *protocol.Payload) ([]*types.Log, error) {
 	var logs []*types.Log
 	records := NewRecords(stateDB)
 	if payload.GetActiveRules().ArchivesBlockHashes && payload.Height >= params.HistoryServeWindow {
@@ -93,7 +93,7 @@ func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view external.V
 	return appendAnchorLogs(logs, events), nil
 }
 
-func describeReorg(network *protocol.Network, view external.View, oldPin protocol.Pin, payload *protocol.Payload) (Reorg, error) {
+func describeReorg(network *protocol.Network, view bitcoin.View, oldPin protocol.Pin, payload *protocol.Payload) (Reorg, error) {
 	forkHeight := payload.ForkHeight(network.External.PinLag)
 	forkHeader, found := view.GetHeader(forkHeight)
 	if !found || forkHeight >= oldPin.Height {
@@ -117,7 +117,7 @@ func appendAnchorLogs(logs []*types.Log, events []anchor.Event) []*types.Log {
 	for _, event := range events {
 		logs = append(logs, newLog(string(event.Kind)+anchorEventParameters, uint64(event.Height), abiword.Join(
 			event.BlockHash,
-			external.ToDisplayOrder(event.Outpoint.Hash),
+			bitcoin.ToDisplayOrder(event.Outpoint.Hash),
 			abiword.FromUint(event.Outpoint.Index),
 			abiword.FromUint(event.ExternalHeight),
 		)))

@@ -11,8 +11,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -70,7 +70,7 @@ func (o *Observer) HoldsPinnedBodies(pinHash chainhash.Hash) bool {
 }
 
 // ExpectsPinnedBody reports whether a missing body at height of a pinned chain is one that this node retains and may still obtain.
-func (o *Observer) ExpectsPinnedBody(height external.Height) bool {
+func (o *Observer) ExpectsPinnedBody(height bitcoin.Height) bool {
 	o.mutex.Lock()
 	executedPin := o.Headers().Get(o.scheduler.executedPinHash)
 	o.mutex.Unlock()
@@ -102,7 +102,7 @@ func (o *Observer) BackfillPinnedBodies(pinHash chainhash.Hash) error {
 // exclusive, apart from those that are on the chain of pinHash again. If no validator delivers
 // a body, it returns errkind.ErrUnavailable, and asks the external peers in the background. Unless this is
 // an archive node, the branch instead ends at such a body if only archive nodes retain it.
-func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight external.Height, tipHash, forkHash, pinHash chainhash.Hash) error {
+func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight bitcoin.Height, tipHash, forkHash, pinHash chainhash.Hash) error {
 	pin, err := o.getPinHeader(pinHash)
 	var headers []wire.BlockHeader
 	for hash, height := tipHash, tipHeight; err == nil && hash != forkHash; height-- {

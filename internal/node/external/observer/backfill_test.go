@@ -9,10 +9,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 )
@@ -101,7 +101,7 @@ func TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody(t *testing.T) {
 			if !isHeld.Load() {
 				return nil, errkind.ErrUnavailable
 			}
-			return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+			return bitcointest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
 		}
 		h.fakePeers[0].SetBehavior(peerstest.Behavior{IsPruned: true})
 		h.startObserver()
@@ -126,10 +126,10 @@ func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
 	h := newHarness(t, 1)
 	orphan, fork := h.base, h.base.Ancestor(1)
 	pin, horizonHeight := h.chain.MineEmptyBlocks(fork, 111), orphan.Ref.Height-testSpentWindow
-	var prunedHeight watch.Value[external.Height]
+	var prunedHeight watch.Value[bitcoin.Height]
 	h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
 		if block := h.chain.GetBlock(hash); block.Ref.Height > prunedHeight.Load() {
-			return externaltest.EncodeBlock(block.MsgBlock), nil
+			return bitcointest.EncodeBlock(block.MsgBlock), nil
 		}
 		return nil, errkind.ErrUnavailable
 	}
@@ -137,7 +137,7 @@ func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
 	h.startObserver()
 	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(0)))
 	for index, expected := range []error{errkind.ErrUnavailable, nil} {
-		prunedHeight.Store(horizonHeight + 1 - external.Height(index))
+		prunedHeight.Store(horizonHeight + 1 - bitcoin.Height(index))
 		require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, fork.Ref.Hash, pin.Ref.Hash), expected)
 	}
 }
@@ -166,12 +166,12 @@ func TestDamagedRetainedBodyIsBackfilledAfterItsRequestExpires(t *testing.T) {
 					if !isHeld.Load() {
 						return nil, errkind.ErrUnavailable
 					}
-					return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+					return bitcointest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
 				}
 				h.startObserver()
 				require.NoError(h.t, h.AddCertifiedHeaders(pin.ListHeadersAbove(0)))
 				for _, stored := range pin.ListBlocksAbove(0) {
-					require.NoError(h.t, h.store.PutBody(stored.Ref.Hash, externaltest.EncodeBlock(stored.MsgBlock)))
+					require.NoError(h.t, h.store.PutBody(stored.Ref.Hash, bitcointest.EncodeBlock(stored.MsgBlock)))
 				}
 				require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
 

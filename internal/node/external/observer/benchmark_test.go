@@ -10,8 +10,8 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 )
 
 var (
@@ -35,16 +35,16 @@ func BenchmarkSync(b *testing.B) {
 	result := make(chan error, 1)
 	go func() { result <- o.Run(ctx); cancel() }()
 	const pinStepBlocks = 64
-	syncToHeight := func(height external.Height) {
+	syncToHeight := func(height bitcoin.Height) {
 		for tip := o.Tip().Load(); tip.Height() < height; o.SetExecutedPin(tip.Hash()) {
 			nextHeight := min(height, tip.Height()+pinStepBlocks)
 			tip, err = o.Tip().WaitUntil(ctx, func(tip *headertree.Node) bool { return tip.Height() >= nextHeight })
 			require.NoError(b, err)
 		}
 	}
-	syncToHeight(external.Height(*syncFirstHeight))
+	syncToHeight(bitcoin.Height(*syncFirstHeight))
 	b.ResetTimer()
-	syncToHeight(external.Height(*syncLastHeight))
+	syncToHeight(bitcoin.Height(*syncLastHeight))
 	b.StopTimer()
 	b.ReportMetric(float64(*syncLastHeight-*syncFirstHeight)/b.Elapsed().Seconds(), "blocks/s")
 	cancel()

@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 

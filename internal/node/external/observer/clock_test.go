@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 )
 
 func TestFutureTimestampRuleUsesTheCorrectedTime(t *testing.T) {

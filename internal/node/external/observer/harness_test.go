@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -27,9 +27,9 @@ const (
 type harness struct {
 	*Observer
 	t     *testing.T
-	chain *externaltest.Chain
+	chain *bitcointest.Chain
 	// base is the genesis pin and the initial tip of the peers. It has mature coinbases.
-	base       *externaltest.Block
+	base       *bitcointest.Block
 	fakePeers  []*peerstest.Peer
 	filesystem *vfs.MemFS
 	// nextConfig is the configuration of the next startObserver.
@@ -53,8 +53,8 @@ func runOnLink(t *testing.T, peerCount, bitsPerSecond int, test func(*harness, *
 	})
 }
 
-func buildHarness(t *testing.T, peerCount int, startPeer func(testing.TB, *externaltest.Chain, *externaltest.Block) *peerstest.Peer) *harness {
-	chain := externaltest.NewChain(testSpentWindow)
+func buildHarness(t *testing.T, peerCount int, startPeer func(testing.TB, *bitcointest.Chain, *bitcointest.Block) *peerstest.Peer) *harness {
+	chain := bitcointest.NewChain(testSpentWindow)
 	h := &harness{t: t, chain: chain, base: chain.MineEmptyBlocks(chain.Genesis, 110), filesystem: vfs.NewCrashableMem()}
 	h.nextConfig = Config{
 		Params:         chain.Params,
@@ -79,7 +79,7 @@ func buildHarness(t *testing.T, peerCount int, startPeer func(testing.TB, *exter
 // enableValidatorSource makes the other validators hold every mined block.
 func (h *harness) enableValidatorSource() {
 	h.nextConfig.FetchFromValidators = func(_ context.Context, hash chainhash.Hash) ([]byte, error) {
-		return externaltest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
+		return bitcointest.EncodeBlock(h.chain.GetBlock(hash).MsgBlock), nil
 	}
 }
 
@@ -109,13 +109,13 @@ func (h *harness) waitUntil(description string, condition func() bool) {
 	require.Eventually(h.t, condition, testTimeout, 2*time.Millisecond, description)
 }
 
-func (h *harness) waitForTip(expected *externaltest.Block) {
+func (h *harness) waitForTip(expected *bitcointest.Block) {
 	h.t.Helper()
 	h.waitUntil("the tip is "+expected.Ref.String(), func() bool { return h.Tip().Load().Hash() == expected.Ref.Hash })
 }
 
 // advanceTip moves every peer to tip and waits for the observer to follow.
-func (h *harness) advanceTip(tip *externaltest.Block) {
+func (h *harness) advanceTip(tip *bitcointest.Block) {
 	h.t.Helper()
 	for _, peer := range h.fakePeers {
 		peer.SetTip(tip)
@@ -123,13 +123,13 @@ func (h *harness) advanceTip(tip *externaltest.Block) {
 	h.waitForTip(tip)
 }
 
-func (h *harness) holdsBody(block *externaltest.Block) bool {
+func (h *harness) holdsBody(block *bitcointest.Block) bool {
 	_, err := h.GetRawBlock(block.Ref.Hash)
 	return err == nil
 }
 
 // requireView compares WaitView with the naive view, on every output of the chain of pin.
-func (h *harness) requireView(pin *externaltest.Block) {
+func (h *harness) requireView(pin *bitcointest.Block) {
 	h.t.Helper()
 	ctx, cancel := context.WithTimeout(h.t.Context(), testTimeout)
 	defer cancel()
@@ -139,7 +139,7 @@ func (h *harness) requireView(pin *externaltest.Block) {
 	reference := h.chain.NewView(pin)
 	for _, block := range pin.ListBlocksAbove(0) {
 		for _, transaction := range block.Transactions {
-			outpoint := externaltest.GetOutpoint(transaction, 0)
+			outpoint := bitcointest.GetOutpoint(transaction, 0)
 			expected, err := reference.GetOutput(outpoint)
 			require.NoError(h.t, err)
 			actual, err := view.GetOutput(outpoint)
@@ -150,9 +150,9 @@ func (h *harness) requireView(pin *externaltest.Block) {
 }
 
 // minePaymentBlocks mines count blocks on parent, each of which spends an older output.
-func (h *harness) minePaymentBlocks(parent *externaltest.Block, count int) *externaltest.Block {
+func (h *harness) minePaymentBlocks(parent *bitcointest.Block, count int) *bitcointest.Block {
 	for range count {
-		parent = h.chain.MineBlock(parent, h.chain.NewPayment(parent, externaltest.NewOutput(1000)))
+		parent = h.chain.MineBlock(parent, h.chain.NewPayment(parent, bitcointest.NewOutput(1000)))
 	}
 	return parent
 }

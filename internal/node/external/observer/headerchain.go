@@ -7,8 +7,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -77,4 +77,4 @@ func (c *headerChain) insertHeaders(headers []wire.BlockHeader) error {
 }
 
 // getHeight returns the height of the highest header.
-func (c *headerChain) getHeight() external.Height { return external.Height(c.height.Load()) }
+func (c *headerChain) getHeight() bitcoin.Height { return bitcoin.Height(c.height.Load()) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
@@ -13,7 +13,7 @@ import (
 type History struct{ *Observer }
 
 // GetView also serves an orphaned pin that has left the index, from the bodies that PruneForkBodies keeps.
-func (h History) GetView(pinHash chainhash.Hash) (external.View, error) {
+func (h History) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	node, err := h.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err
@@ -22,7 +22,7 @@ func (h History) GetView(pinHash chainhash.Hash) (external.View, error) {
 }
 
 // RetainViews is outputindex.Index.RetainViews. The first call must precede Run.
-func (h History) RetainViews(pinHeight external.Height) { h.index.RetainViews(pinHeight) }
+func (h History) RetainViews(pinHeight bitcoin.Height) { h.index.RetainViews(pinHeight) }
 
 // RestoreOrphanedView indexes the chain of an orphaned pin again if it is too long for GetView to rebuild,
 // as after a rebuild of the index. It does not block.

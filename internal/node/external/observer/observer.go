@@ -31,11 +31,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -63,7 +63,7 @@ type Config struct {
 	// Name is the comment in the BIP 14 user agent.
 	Name        string
 	SpentWindow uint32
-	GenesisPin  external.BlockRef
+	GenesisPin  bitcoin.BlockRef
 	// RetainsPinnedBodies makes the pruning of the pinned chain count from GenesisPin. A reorg of any
 	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
 	// The index then also keeps the undo log for those blocks.
@@ -81,8 +81,8 @@ type Config struct {
 // Status is a snapshot of the observer's progress.
 type Status struct {
 	// HeaderHeight is the height of the highest known header.
-	HeaderHeight external.Height
-	Tip          external.BlockRef
+	HeaderHeight bitcoin.Height
+	Tip          bitcoin.BlockRef
 	// PeerChains has one element for each configured external peer.
 	PeerChains []PeerChain
 	// TipAge is the time since Tip last changed, or since Open.
@@ -100,7 +100,7 @@ type PeerChain struct {
 	ConnectedBlock *headertree.Node
 	// DownloadedHeight is that of a stored body on the chain of Tip whose successor is missing, or else of its fork with
 	// the tip of the observer. A branch that needs a rebuild of the index is downloaded before any of its blocks is connected.
-	DownloadedHeight external.Height
+	DownloadedHeight bitcoin.Height
 	// IsComplete means that the peer is connected, has sent all its headers, and is not known to be syncing.
 	IsComplete bool
 }

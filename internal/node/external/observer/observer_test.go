@@ -12,7 +12,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -33,7 +33,7 @@ func TestInitialSyncSpansHeaderMessages(t *testing.T) {
 	require.Equal(t, tip.Ref.Height, h.GetStatus().HeaderHeight)
 	block, err := h.FilterBlock(h.base.Ref.Hash, func([]byte) bool { return true })
 	require.NoError(t, err)
-	require.Equal(t, externaltest.EncodeBlock(h.base.MsgBlock), externaltest.EncodeBlock(block))
+	require.Equal(t, bitcointest.EncodeBlock(h.base.MsgBlock), bitcointest.EncodeBlock(block))
 }
 
 func TestReorgKeepsViewsOfBothBranches(t *testing.T) {
@@ -58,7 +58,7 @@ func TestObserverReconnectsAndNamesItself(t *testing.T) {
 
 func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
 	spend := func(outpoint wire.OutPoint, value int64) *wire.MsgTx {
-		return externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(value))
+		return bitcointest.NewTransaction([]wire.OutPoint{outpoint}, bitcointest.NewOutput(value))
 	}
 	// Each case returns the transactions of the block, given a valid coinbase and a valid payment.
 	cases := map[string]func(coinbase, payment *wire.MsgTx) []*wire.MsgTx{
@@ -83,7 +83,7 @@ func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
 	for name, listTransactions := range cases {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 2)
-			payment := h.chain.NewPayment(h.base, externaltest.NewOutput(1000))
+			payment := h.chain.NewPayment(h.base, bitcointest.NewOutput(1000))
 			invalid := h.chain.MineCustomBlock(h.base, func(block *wire.MsgBlock) {
 				block.Transactions = listTransactions(block.Transactions[0], payment)
 			})
@@ -170,7 +170,7 @@ func TestBroadcastKeepsWitnessAndReportsRejection(t *testing.T) {
 	h := newHarness(t, 1)
 	h.startObserver()
 	h.waitForTip(h.base)
-	transaction := h.chain.NewPayment(h.base, externaltest.NewOutput(1))
+	transaction := h.chain.NewPayment(h.base, bitcointest.NewOutput(1))
 	transaction.TxIn[0].Witness = wire.TxWitness{{1, 2, 3}}
 	require.NoError(t, h.BroadcastTransaction(transaction))
 	expected := Rejection{

@@ -7,20 +7,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 )
 
 // Three peers share one link and answer in order. Attestations arrive in descending order, and
 // execution replaces its certified branch after every few blocks.
 func TestCatchUpOnASharedLinkTransfersFewBodiesTwice(t *testing.T) {
 	const peerCount, blockCount, transferTime = 3, 600, 25 * time.Millisecond
-	s := newSimulation(t, external.Regtest, peerCount)
+	s := newSimulation(t, bitcoin.Regtest, peerCount)
 	tip := s.mineHeaders(s.tip, blockCount)
 	for peer := range sourceID(peerCount) {
 		s.recordAnnouncement(peer, tip)
 	}
-	for depth := range external.Height(maxExpiringBranches) {
+	for depth := range bitcoin.Height(maxExpiringBranches) {
 		s.addExpiringBranch(attested, tip.Ancestor(tip.Height()-depth).Hash(), s.now)
 	}
 	var link []request
@@ -43,7 +43,7 @@ func TestCatchUpOnASharedLinkTransfersFewBodiesTwice(t *testing.T) {
 }
 
 func TestBodyThatIsBeingStoredIsNotRequestedAgain(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	tip := s.mineHeaders(s.tip, 1)
 	s.recordAnnouncement(0, tip)
 	s.recordAnnouncement(1, tip)
@@ -67,7 +67,7 @@ type scheduledReply struct {
 }
 
 func newPinSimulation(t *testing.T) *pinSimulation {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	return &pinSimulation{simulation: s, pin: s.tip}
 }
 
@@ -166,7 +166,7 @@ func TestPinWithoutABodyDoesNotDivertAnotherPinToValidators(t *testing.T) {
 
 // Attestations precede the peers' headers, which are queued behind bodies, and validators deliver first.
 func TestAttestedBranchesDoNotAccumulateProbesAtAPeer(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	tip := s.tip
 	fetchAttestedBlock := func() []request {
 		tip = s.mineHeaders(tip, 1)
@@ -195,7 +195,7 @@ func TestAttestedBranchesDoNotAccumulateProbesAtAPeer(t *testing.T) {
 }
 
 func TestBranchWithoutBodiesDoesNotDelayTheProbeOfAnAttestedBranch(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	withheld, served := s.mineHeaders(s.tip, 2), s.mineHeaders(s.tip, 1)
 	s.recordAnnouncement(0, withheld)
 	require.NotEmpty(t, s.advanceClock(0))

@@ -13,15 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/peers/peerstest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const fastLinkBitsPerSecond = 1e9
 
 // requireState checks the tip and the kinds of the peers' problems, after several header polls.
-func (h *harness) requireState(expectedTip *externaltest.Block, expectedKinds ...pinapi.PeerProblemKind) {
+func (h *harness) requireState(expectedTip *bitcointest.Block, expectedKinds ...pinapi.PeerProblemKind) {
 	h.t.Helper()
 	time.Sleep(20 * time.Second)
 	require.Equal(h.t, expectedTip.Ref.String(), h.Tip().Load().Ref().String())
@@ -155,7 +155,7 @@ func TestBlocksOnlyPeerGetsNoTransaction(t *testing.T) {
 		h.fakePeers[0].SetBehavior(peerstest.Behavior{IsBlocksOnly: true})
 		h.startObserver()
 		h.waitForTip(h.base)
-		require.ErrorIs(h.t, h.BroadcastTransaction(h.chain.NewPayment(h.base, externaltest.NewOutput(1))), errkind.ErrUnavailable)
+		require.ErrorIs(h.t, h.BroadcastTransaction(h.chain.NewPayment(h.base, bitcointest.NewOutput(1))), errkind.ErrUnavailable)
 		h.requireState(h.base, pinapi.PeerNoRelay)
 		require.Equal(h.t, 1, h.fakePeers[0].CountConnections())
 	})

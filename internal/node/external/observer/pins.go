@@ -8,8 +8,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -41,7 +41,7 @@ func (o *Observer) FetchAncestors(hash chainhash.Hash) {
 
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
 // It returns errkind.ErrUnavailable only for a pin below the executed pin.
-func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (external.View, error) {
+func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	o.updateScheduler(func(s *scheduler) { s.requestedPinHash = pinHash })
 	if view, err := o.getExecutionView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
 		return view, err
@@ -71,7 +71,7 @@ func (o *Observer) isBelowExecutedPin(hash chainhash.Hash) bool {
 
 // GetView returns the view at pinHash, or errkind.ErrUnavailable if that block is not indexed or
 // too old. It does not block.
-func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
+func (o *Observer) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	node, err := o.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (o *Observer) GetView(pinHash chainhash.Hash) (external.View, error) {
 	return o.index.GetView(node)
 }
 
-func (o *Observer) getExecutionView(pinHash chainhash.Hash) (external.View, error) {
+func (o *Observer) getExecutionView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	node, err := o.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err

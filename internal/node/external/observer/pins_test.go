@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -48,7 +48,7 @@ func TestPrefetchAddsOnlyTheHeadersThatLeadToItsHash(t *testing.T) {
 
 func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
 	h := newHarness(t, 1)
-	unfunded := externaltest.NewTransaction([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, externaltest.NewOutput(5))
+	unfunded := bitcointest.NewTransaction([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, bitcointest.NewOutput(5))
 	pin := h.chain.MineBlock(h.base, unfunded)
 	h.fakePeers[0].SetTip(pin)
 	h.startObserver()
@@ -60,7 +60,7 @@ func TestCertifiedInvalidBlockIsApplied(t *testing.T) {
 func TestFalseRepliesFromValidatorsAreRetried(t *testing.T) {
 	h := newHarness(t, 1)
 	pin, mutated := mineMutableBlock(h.chain, h.base)
-	replies := [][]byte{{1, 2, 3}, externaltest.EncodeBlock(h.base.MsgBlock), externaltest.EncodeBlock(mutated), externaltest.EncodeBlock(pin.MsgBlock)}
+	replies := [][]byte{{1, 2, 3}, bitcointest.EncodeBlock(h.base.MsgBlock), bitcointest.EncodeBlock(mutated), bitcointest.EncodeBlock(pin.MsgBlock)}
 	var replyCount atomic.Int64
 	h.nextConfig.FetchFromValidators = func(context.Context, chainhash.Hash) ([]byte, error) {
 		return replies[min(int(replyCount.Add(1)), len(replies))-1], nil
@@ -81,7 +81,7 @@ func TestOldAndOrphanedPinsAreServedWhileTipIsFarAhead(t *testing.T) {
 		forkPoint := tip.Ancestor(height)
 		orphaned := h.minePaymentBlocks(forkPoint, 5)
 		require.NoError(t, h.AddCertifiedHeaders(orphaned.ListHeadersAbove(height)))
-		for _, pin := range []*externaltest.Block{forkPoint, orphaned} {
+		for _, pin := range []*bitcointest.Block{forkPoint, orphaned} {
 			h.requireView(pin)
 			h.SetExecutedPin(pin.Ref.Hash)
 		}

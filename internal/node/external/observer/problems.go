@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 

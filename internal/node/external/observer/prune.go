@@ -3,14 +3,14 @@ package observer
 import (
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
 // findWindowStart returns the ancestor of pin that precedes the spent window and the unflushed blocks at height.
-func (o *Observer) findWindowStart(pin *headertree.Node, height external.Height) *headertree.Node {
-	return pin.Ancestor(height - min(height, external.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
+func (o *Observer) findWindowStart(pin *headertree.Node, height bitcoin.Height) *headertree.Node {
+	return pin.Ancestor(height - min(height, bitcoin.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
 }
 
 // findGenesisHorizon is findRequiredHorizon with Config.RetainsPinnedBodies and without Config.Archive.
@@ -30,7 +30,7 @@ func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
 }
 
 // SetFirstRetainedPin takes the pin height of the first local block that is not pruned. A reorg that forks below it may rebuild the index.
-func (o *Observer) SetFirstRetainedPin(height external.Height) { o.index.SetMinUndoHeight(height) }
+func (o *Observer) SetFirstRetainedPin(height bitcoin.Height) { o.index.SetMinUndoHeight(height) }
 
 // PruneForkBodies deletes the old bodies of forks that were never pinned. orphanedHeights must hold
 // every height at which a reorg removed a block from the pinned chain, up to the finalized pin at
@@ -38,7 +38,7 @@ func (o *Observer) SetFirstRetainedPin(height external.Height) { o.index.SetMinU
 //
 // It keeps every body at such a height, with an unknown header, or on a branch whose tip exceeds the
 // prune horizon in height or work. Those branches include the chains of all later pins.
-func (o *Observer) PruneForkBodies(pinHeight external.Height, orphanedHeights map[external.Height]bool) error {
+func (o *Observer) PruneForkBodies(pinHeight bitcoin.Height, orphanedHeights map[bitcoin.Height]bool) error {
 	o.mutex.Lock()
 	executedPin := o.Headers().Get(o.scheduler.executedPinHash)
 	o.mutex.Unlock()

@@ -5,17 +5,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 // storeFork mines count blocks on parent, and stores their bodies and the first headerCount headers.
-func (h *harness) storeFork(parent *externaltest.Block, count, headerCount int) []*externaltest.Block {
+func (h *harness) storeFork(parent *bitcointest.Block, count, headerCount int) []*bitcointest.Block {
 	tip := h.chain.MineEmptyBlocks(parent, count)
 	require.NoError(h.t, h.AddCertifiedHeaders(tip.ListHeadersAbove(parent.Ref.Height)[:headerCount]))
 	blocks := tip.ListBlocksAbove(parent.Ref.Height)
 	for _, block := range blocks {
-		require.NoError(h.t, h.store.PutBody(block.Ref.Hash, externaltest.EncodeBlock(block.MsgBlock)))
+		require.NoError(h.t, h.store.PutBody(block.Ref.Hash, bitcointest.EncodeBlock(block.MsgBlock)))
 	}
 	return blocks
 }
@@ -30,13 +30,13 @@ func TestPruneForkBodiesDeletesOnlyOldForksThatWereNeverPinned(t *testing.T) {
 			h.advanceTip(pin)
 			horizon := pin.Ancestor(pin.Ref.Height - testSpentWindow)
 			neverPinned := append(h.storeFork(h.base, 2, 2), h.storeFork(horizon.Parent, 1, 1)...)
-			retained := map[string][]*externaltest.Block{
+			retained := map[string][]*bitcointest.Block{
 				"orphaned":         h.storeFork(pin.Ancestor(h.base.Ref.Height+5), 3, 3),
 				"backfilled":       h.storeFork(pin.Ancestor(h.base.Ref.Height+10), 3, 1),
 				"unknown header":   h.storeFork(pin.Ancestor(h.base.Ref.Height+15), 1, 0),
 				"tip over horizon": h.storeFork(pin.Ancestor(horizon.Ref.Height-5), 6, 6),
 			}
-			orphanedHeights := make(map[external.Height]bool)
+			orphanedHeights := make(map[bitcoin.Height]bool)
 			for _, block := range append(retained["orphaned"], retained["backfilled"]...) {
 				orphanedHeights[block.Ref.Height] = true
 			}

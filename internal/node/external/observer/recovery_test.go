@@ -10,13 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 // executePastUndoData follows a branch on base until the index can no longer read base and its
 // body is pruned. It returns the executed pin, which is the tip.
-func (h *harness) executePastUndoData() *externaltest.Block {
+func (h *harness) executePastUndoData() *bitcointest.Block {
 	pin := h.minePaymentBlocks(h.base, 400)
 	h.advanceTip(pin)
 	h.SetExecutedPin(pin.Ref.Hash)
@@ -32,7 +32,7 @@ func (h *harness) executePastUndoData() *externaltest.Block {
 }
 
 // countFirstBlockRequestsInDeepReorg starts the observer, and replaces a pinned chain whose fork is below the floor of the index.
-func (h *harness) countFirstBlockRequestsInDeepReorg(firstRetainedPin external.Height) int {
+func (h *harness) countFirstBlockRequestsInDeepReorg(firstRetainedPin bitcoin.Height) int {
 	h.startObserver()
 	h.SetFirstRetainedPin(firstRetainedPin)
 	h.executePastUndoData()

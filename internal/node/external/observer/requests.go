@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 )
 
 const (

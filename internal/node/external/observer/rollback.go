@@ -3,7 +3,7 @@ package observer
 import (
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 )
 
 // peerHistory is the part of a peer's state that outlasts its connections.

@@ -8,9 +8,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/peers"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 )
 
 const (
@@ -90,7 +90,7 @@ type scheduler struct {
 	// detachedHeaders come from Prefetch or from bodies that were fetched by hash, and do not yet link to headers.
 	detachedHeaders map[chainhash.Hash]wire.BlockHeader
 	tip             *headertree.Node
-	genesisPin      external.BlockRef
+	genesisPin      bitcoin.BlockRef
 	executedPinHash chainhash.Hash
 	// unservedBlock is a needed block that only pruned peers have announced, as of the last step, or nil.
 	unservedBlock *headertree.Node
@@ -121,7 +121,7 @@ func (p *peerState) servesBlock(node *headertree.Node) bool {
 	return node == nil || p.status.ServesBlock(node.Height(), p.lastHeader)
 }
 
-func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, peerCount int, genesisPin external.BlockRef) *scheduler {
+func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, peerCount int, genesisPin bitcoin.BlockRef) *scheduler {
 	return &scheduler{
 		headers:         headers,
 		bodies:          bodies,
@@ -138,7 +138,7 @@ func newScheduler(headers *headertree.Tree, bodies bodySet, index connectedSet, 
 func (s *scheduler) setExecutedPin(hash chainhash.Hash) { s.executedPinHash = hash }
 
 // getExecutedPin falls back to the genesis pin, a lower bound, while the header is unknown.
-func (s *scheduler) getExecutedPin() external.BlockRef {
+func (s *scheduler) getExecutedPin() bitcoin.BlockRef {
 	if node := s.headers.Get(s.executedPinHash); node != nil {
 		return node.Ref()
 	}

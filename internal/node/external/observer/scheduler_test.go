@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -22,17 +22,17 @@ import (
 type simulation struct {
 	*scheduler
 	t                          require.TestingT
-	chain                      *externaltest.Chain
+	chain                      *bitcointest.Chain
 	now                        time.Time
 	stored, connected, invalid map[chainhash.Hash]bool
 }
 
-func newSimulation(t require.TestingT, network external.Network, peerCount int) *simulation {
+func newSimulation(t require.TestingT, network bitcoin.Network, peerCount int) *simulation {
 	params, err := network.Params()
 	require.NoError(t, err)
 	s := &simulation{
 		t:         t,
-		chain:     externaltest.NewChain(testSpentWindow),
+		chain:     bitcointest.NewChain(testSpentWindow),
 		now:       time.Unix(1e9, 0),
 		stored:    make(map[chainhash.Hash]bool),
 		connected: map[chainhash.Hash]bool{*params.GenesisHash: true},
@@ -58,7 +58,7 @@ func (s *simulation) FindConnectedAncestor(node *headertree.Node) *headertree.No
 
 func (s *simulation) FindRestorableFork(*headertree.Node) *headertree.Node { return nil }
 
-func (s *simulation) addHeaders(tip *externaltest.Block) *headertree.Node {
+func (s *simulation) addHeaders(tip *bitcointest.Block) *headertree.Node {
 	nodes, err := s.headers.AddHeaders(tip.ListHeadersAbove(0))
 	require.NoError(s.t, err)
 	return nodes[len(nodes)-1]
@@ -119,7 +119,7 @@ func countBySource(requests []request) map[sourceID]int {
 }
 
 func TestRequestsAreSpreadOverPeersWithinWindow(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 3)
+	s := newSimulation(t, bitcoin.Regtest, 3)
 	tip := s.mineHeaders(s.tip, 2*downloadWindow)
 	s.recordAnnouncement(0, tip)
 	s.recordAnnouncement(2, tip)
@@ -138,7 +138,7 @@ func TestRequestsAreSpreadOverPeersWithinWindow(t *testing.T) {
 }
 
 func TestStalledRequestGoesToNextPeerThenToValidators(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	pin := s.mineHeaders(s.tip, 1)
 	s.recordAnnouncement(0, pin)
 	s.recordAnnouncement(1, pin)
@@ -150,13 +150,13 @@ func TestStalledRequestGoesToNextPeerThenToValidators(t *testing.T) {
 }
 
 func TestUnannouncedPinIsRequestedFromValidatorsAtOnce(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	s.addCertifiedBranch(s.mineHeaders(s.tip, 5).Hash())
 	require.Equal(t, map[sourceID]int{0: 1, 1: 1, validatorSource: 5}, countBySource(s.advanceClock(0)))
 }
 
 func TestDisconnectReassignsRequestsAtOnce(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	tip := s.mineHeaders(s.tip, 3)
 	s.recordAnnouncement(0, tip)
 	s.recordAnnouncement(1, tip)
@@ -166,9 +166,9 @@ func TestDisconnectReassignsRequestsAtOnce(t *testing.T) {
 }
 
 func TestBranchesWithoutBodiesTakeNoDownloadSlotsDuringCatchUp(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	served := s.mineHeaders(s.tip, 300)
-	for forkHeight := range external.Height(maxBranchesPerPeer + 2) {
+	for forkHeight := range bitcoin.Height(maxBranchesPerPeer + 2) {
 		s.recordAnnouncement(0, s.mineHeaders(served.Ancestor(30*forkHeight), 400))
 	}
 	s.recordAnnouncement(0, served)
@@ -177,7 +177,7 @@ func TestBranchesWithoutBodiesTakeNoDownloadSlotsDuringCatchUp(t *testing.T) {
 }
 
 func TestFailedBranchIsProbedWithOneRequestAfterBackoff(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	s.recordAnnouncement(0, s.mineHeaders(s.tip, 100))
 	first := s.advanceClock(0)[0]
 	for _, backoff := range []time.Duration{minRequestBackoff, 2 * minRequestBackoff} {
@@ -191,7 +191,7 @@ func TestFailedBranchIsProbedWithOneRequestAfterBackoff(t *testing.T) {
 }
 
 func TestBranchesOfEqualWorkDoNotFlap(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	first, second := s.mineHeaders(s.tip, 4), s.mineHeaders(s.tip, 4)
 	s.addExpiringBranch(attested, second.Hash(), s.now)
 	for peer, tip := range []*headertree.Node{first, second} {
@@ -202,7 +202,7 @@ func TestBranchesOfEqualWorkDoNotFlap(t *testing.T) {
 }
 
 func TestShorterBranchWithMoreWorkIsFollowed(t *testing.T) {
-	s := newSimulation(t, external.Retarget, 2)
+	s := newSimulation(t, bitcoin.Retarget, 2)
 	// mineBranch ends the first retarget period after 7 blocks of the given interval.
 	mineBranch := func(interval time.Duration, length int) *headertree.Node {
 		target := blockchain.CompactToBig(s.chain.Params.PowLimitBits)
@@ -226,7 +226,7 @@ func TestShorterBranchWithMoreWorkIsFollowed(t *testing.T) {
 }
 
 func TestDeepForkStartsRebuildOnlyWithWorkAndBodies(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	pin := s.mineHeaders(s.tip, 50)
 	// The state after a restart: only the executed pin is connected, and older bodies are pruned.
 	s.tip, s.stored = s.headers.Genesis(), make(map[chainhash.Hash]bool)
@@ -248,7 +248,7 @@ func TestDeepForkStartsRebuildOnlyWithWorkAndBodies(t *testing.T) {
 }
 
 func TestPrefetchIsBoundedAndExpires(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	for i := range 2 * maxExpiringBranches {
 		s.addExpiringBranch(attested, chainhash.Hash{byte(i)}, s.now)
 	}
@@ -262,7 +262,7 @@ func TestPrefetchIsBoundedAndExpires(t *testing.T) {
 func TestTipConvergesToBestUsableChain(t *testing.T) {
 	const peerCount = 3
 	propertytest.Check(t, func(t *rapid.T) {
-		s := newSimulation(t, external.Regtest, peerCount)
+		s := newSimulation(t, bitcoin.Regtest, peerCount)
 		nodes, peerTips := []*headertree.Node{s.tip}, slices.Repeat([]*headertree.Node{s.tip}, peerCount)
 		withheld := make(map[chainhash.Hash]bool)
 		findUsableAncestor := func(tip *headertree.Node) *headertree.Node {
@@ -304,7 +304,7 @@ func TestTipConvergesToBestUsableChain(t *testing.T) {
 }
 
 func TestIndexWaitsForExecutionAtLookaheadLimit(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	tip := s.mineHeaders(s.tip, maxLookaheadBlocks+100)
 	s.recordAnnouncement(0, tip)
 	s.addExpiringBranch(attested, tip.Parent().Hash(), s.now)
@@ -324,18 +324,18 @@ func TestIndexWaitsForExecutionAtLookaheadLimit(t *testing.T) {
 }
 
 func TestOnlyHeavierBranchReplacesTipAtLookaheadLimit(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 2)
+	s := newSimulation(t, bitcoin.Regtest, 2)
 	lighter, heavier := s.mineHeaders(s.tip, maxLookaheadBlocks+100), s.mineHeaders(s.tip, maxLookaheadBlocks+101)
 	s.recordAnnouncement(0, lighter)
 	s.runUntilIdle(serveAll)
 	s.recordAnnouncement(1, heavier)
 	s.runUntilIdle(serveAll)
 	require.True(t, heavier.Contains(s.tip))
-	require.LessOrEqual(t, s.tip.Height(), external.Height(maxLookaheadBlocks+maxIndexBatch))
+	require.LessOrEqual(t, s.tip.Height(), bitcoin.Height(maxLookaheadBlocks+maxIndexBatch))
 }
 
 func TestPeerWithMoreHeadersGetsOneBodyRequestAtATime(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	s.recordAnnouncement(0, s.mineHeaders(s.tip, maxRequestsPerPipeline))
 	s.peers[0].hasMoreHeaders = true
 	require.Len(t, s.advanceClock(0), 1)
@@ -344,7 +344,7 @@ func TestPeerWithMoreHeadersGetsOneBodyRequestAtATime(t *testing.T) {
 }
 
 func TestBranchQueuedBehindAnotherOnASlowLinkRequestsNoBodyTwice(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	tip := s.mineHeaders(s.tip, 100)
 	s.recordAnnouncement(0, tip)
 	s.addCertifiedBranch(tip.Hash())
@@ -368,7 +368,7 @@ func (x restoringIndex) FindRestorableFork(*headertree.Node) *headertree.Node {
 }
 
 func TestForkThatIsRestoredDuringAPlanNeedsNoEarlierBody(t *testing.T) {
-	s := newSimulation(t, external.Regtest, 1)
+	s := newSimulation(t, bitcoin.Regtest, 1)
 	s.recordAnnouncement(0, s.mineHeaders(s.tip, 4))
 	s.runUntilIdle(serveAll)
 	first, fork := s.tip.Ancestor(1), s.tip.Ancestor(2)

@@ -8,26 +8,26 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
 
-func (h *harness) countCachedOutputs(pin *externaltest.Block, outpoints ...wire.OutPoint) int {
+func (h *harness) countCachedOutputs(pin *bitcointest.Block, outpoints ...wire.OutPoint) int {
 	probes := make([]cacheProbe, len(outpoints))
 	h.index.cache.findRecords(h.getNode(pin), listIDs(outpoints), probes, new(prefetch.Queue))
 	return len(slices.DeleteFunc(probes, func(probe cacheProbe) bool { return probe.record == nil }))
 }
 
 // newFundedHarness returns a harness that flushes no block, and a block with a transaction of outputCount outputs.
-func newFundedHarness(t *testing.T, outputCount int) (*harness, *externaltest.Block, []wire.OutPoint) {
+func newFundedHarness(t *testing.T, outputCount int) (*harness, *bitcointest.Block, []wire.OutPoint) {
 	h := newHarness(t)
 	h.limits.retainedBlocks, h.limits.maxUnflushedBlocks = 8, 16
 	h.openIndex(h.fileSystem)
 	outputs, outpoints := make([]*wire.TxOut, outputCount), make([]wire.OutPoint, outputCount)
 	for vout := range outputs {
-		outputs[vout] = externaltest.NewOutput(int64(vout))
+		outputs[vout] = bitcointest.NewOutput(int64(vout))
 	}
-	funding := externaltest.NewTransaction(nil, outputs...)
+	funding := bitcointest.NewTransaction(nil, outputs...)
 	txid := funding.TxHash()
 	for vout := range outpoints {
 		outpoints[vout] = wire.OutPoint{Hash: txid, Index: uint32(vout)}
@@ -38,8 +38,8 @@ func newFundedHarness(t *testing.T, outputCount int) (*harness, *externaltest.Bl
 }
 
 // connectSpend connects a child of parent that spends outpoint.
-func (h *harness) connectSpend(parent *externaltest.Block, outpoint wire.OutPoint) *externaltest.Block {
-	block := h.chain.MineBlock(parent, externaltest.NewTransaction([]wire.OutPoint{outpoint}, externaltest.NewOutput(0)))
+func (h *harness) connectSpend(parent *bitcointest.Block, outpoint wire.OutPoint) *bitcointest.Block {
+	block := h.chain.MineBlock(parent, bitcointest.NewTransaction([]wire.OutPoint{outpoint}, bitcointest.NewOutput(0)))
 	h.connectChain(block, Certified)
 	return block
 }
@@ -48,7 +48,7 @@ func TestCacheKeepsOnlyUnchangedOutputs(t *testing.T) {
 	h, fork, outpoints := newFundedHarness(t, 3)
 	left, right := h.connectSpend(fork, outpoints[0]), h.connectSpend(fork, outpoints[1])
 	h.requireAnswers(fork)
-	for _, pin := range []*externaltest.Block{left, fork, right, left} {
+	for _, pin := range []*bitcointest.Block{left, fork, right, left} {
 		h.getView(pin)
 		require.Equal(t, 1, h.countCachedOutputs(pin, outpoints[2]))
 		h.requireAnswers(pin, left, right)
@@ -66,7 +66,7 @@ func TestCacheKeepsOnlyUnchangedOutputs(t *testing.T) {
 // Without the cache a replay reads the tables for every query, and so is slower than the network once they exceed memory.
 func TestCacheServesAReplayWhosePinsAreInTheBase(t *testing.T) {
 	h, funded, outpoints := newFundedHarness(t, 3)
-	extendBase := func(tip *externaltest.Block) *externaltest.Block {
+	extendBase := func(tip *bitcointest.Block) *bitcointest.Block {
 		for range 2 * h.limits.maxUnflushedBlocks {
 			tip = h.chain.MineBlock(tip)
 		}
@@ -81,7 +81,7 @@ func TestCacheServesAReplayWhosePinsAreInTheBase(t *testing.T) {
 
 	secondSpend := h.connectSpend(tip, outpoints[1])
 	tip = extendBase(secondSpend)
-	for _, pin := range []*externaltest.Block{funded, firstSpend, secondSpend, tip} {
+	for _, pin := range []*bitcointest.Block{funded, firstSpend, secondSpend, tip} {
 		h.getView(pin)
 		require.Equal(t, 1, h.countCachedOutputs(pin, outpoints...))
 		h.requireAnswers(pin)
@@ -92,7 +92,7 @@ func TestCacheServesAReplayWhosePinsAreInTheBase(t *testing.T) {
 func TestCacheUnderConcurrentReorgs(t *testing.T) {
 	h, fork, outpoints := newFundedHarness(t, 2*cacheChunkCount)
 	var workers errgroup.Group
-	for _, pin := range []*externaltest.Block{fork, h.connectSpend(fork, outpoints[0]), h.connectSpend(fork, outpoints[1])} {
+	for _, pin := range []*bitcointest.Block{fork, h.connectSpend(fork, outpoints[0]), h.connectSpend(fork, outpoints[1])} {
 		node, expected := h.getNode(pin), h.chain.NewView(pin)
 		workers.Go(func() error {
 			for others := range slices.Chunk(slices.Repeat(outpoints, 2), 16) {

@@ -3,8 +3,8 @@ package outputindex
 import (
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -25,7 +25,7 @@ type generation struct {
 	branches []branch
 	// expiryHeight is the height of the oldest view above which the generation is dropped. Each
 	// flush raises it, so only a replaced generation or an abandoned rebuild expires.
-	expiryHeight external.Height
+	expiryHeight bitcoin.Height
 	// undo is nil unless the floor can be lowered, and hold unless it has been.
 	undo *undoLog
 	hold *floorHold
@@ -34,13 +34,13 @@ type generation struct {
 // branch holds the ancestors of tip from firstHeight on.
 type branch struct {
 	id          recordstore.BranchID
-	firstHeight external.Height
+	firstHeight bitcoin.Height
 	tip         *headertree.Node
 }
 
 // isWindowRetained reports whether a floor leaves every record that a view at pinHeight shows.
-func isWindowRetained(floorHeight, pinHeight external.Height, spentWindow uint32) bool {
-	return floorHeight == 0 || pinHeight >= floorHeight+external.Height(spentWindow)
+func isWindowRetained(floorHeight, pinHeight bitcoin.Height, spentWindow uint32) bool {
+	return floorHeight == 0 || pinHeight >= floorHeight+bitcoin.Height(spentWindow)
 }
 
 // hasBlock reports whether the base can be read at node. The genesis block needs no records.
@@ -83,7 +83,7 @@ func (c catalog) selectBranch(parent *headertree.Node) recordstore.BranchID {
 
 // addBlocks returns c with the blocks above parent up to tip in selectBranch(parent). c has parent.
 // If that is the genesis block, they start a generation.
-func (c catalog) addBlocks(parent, tip *headertree.Node, expiryHeight external.Height) catalog {
+func (c catalog) addBlocks(parent, tip *headertree.Node, expiryHeight bitcoin.Height) catalog {
 	id, index := c.selectBranch(parent), c.findGeneration(parent)
 	c.generations = slices.Clone(c.generations)
 	if index < 0 {

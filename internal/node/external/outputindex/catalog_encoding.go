@@ -7,8 +7,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
@@ -23,21 +23,21 @@ type storedCatalog struct {
 }
 
 type storedGeneration struct {
-	Floor        chainhash.Hash  `json:"floor"`
-	Branches     []storedBranch  `json:"branches"`
-	ExpiryHeight external.Height `json:"expiry_height"`
-	Undo         *undoLog        `json:"undo,omitempty"`
-	Hold         *storedHold     `json:"hold,omitempty"`
+	Floor        chainhash.Hash `json:"floor"`
+	Branches     []storedBranch `json:"branches"`
+	ExpiryHeight bitcoin.Height `json:"expiry_height"`
+	Undo         *undoLog       `json:"undo,omitempty"`
+	Hold         *storedHold    `json:"hold,omitempty"`
 }
 
 type storedHold struct {
-	Target       chainhash.Hash  `json:"target"`
-	ExpiryHeight external.Height `json:"expiry_height"`
+	Target       chainhash.Hash `json:"target"`
+	ExpiryHeight bitcoin.Height `json:"expiry_height"`
 }
 
 type storedBranch struct {
 	ID          recordstore.BranchID `json:"id"`
-	FirstHeight external.Height      `json:"first_height"`
+	FirstHeight bitcoin.Height       `json:"first_height"`
 	Tip         chainhash.Hash       `json:"tip"`
 }
 

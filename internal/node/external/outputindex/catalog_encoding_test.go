@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 func FuzzDecodeCatalog(f *testing.F) {
-	chain := externaltest.NewChain(testSpentWindow)
+	chain := bitcointest.NewChain(testSpentWindow)
 	config := newConfig(chain.Params, "", testSpentWindow)
 	nodes, err := config.Headers.AddHeaders(chain.MineEmptyBlocks(chain.Genesis, 3).ListHeadersAbove(0))
 	require.NoError(f, err)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -35,7 +35,7 @@ func (b *PreparedBlock) completeDelta(parent *reader, mode Mode, params *chaincf
 
 // fillPlaceholders replaces each placeholder by the parent's record, which is zero if there is none.
 func (b *PreparedBlock) fillPlaceholders(parent *reader) error {
-	ids, placeholders := make([]external.OutputID, 0, len(b.olderInputs)), make([]*recordstore.Record, 0, len(b.olderInputs))
+	ids, placeholders := make([]bitcoin.OutputID, 0, len(b.olderInputs)), make([]*recordstore.Record, 0, len(b.olderInputs))
 	for index := range b.delta.records {
 		if record := &b.delta.records[index]; record.Height == 0 {
 			ids, placeholders = append(ids, record.ID), append(placeholders, record)

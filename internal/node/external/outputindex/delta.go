@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -66,10 +66,10 @@ func (d *delta) joinGroup(parent *reader) {
 	d.groupDepth = len(group.deltas)
 }
 
-func getLeadingWord(id *external.OutputID) uint32 { return binary.BigEndian.Uint32(id[:]) }
+func getLeadingWord(id *bitcoin.OutputID) uint32 { return binary.BigEndian.Uint32(id[:]) }
 
 // getBucket divides the ids into equal ranges of about one record.
-func (d *delta) getBucket(id *external.OutputID) uint64 {
+func (d *delta) getBucket(id *bitcoin.OutputID) uint64 {
 	return uint64(getLeadingWord(id)) * uint64(len(d.bucketStarts)-1) >> 32
 }
 
@@ -82,14 +82,14 @@ func (d *delta) findRange(ids *recordstore.IDRange) []recordstore.Record {
 }
 
 // findFirst returns the first record of id, which d must hold.
-func (d *delta) findFirst(id *external.OutputID) *recordstore.Record {
+func (d *delta) findFirst(id *bitcoin.OutputID) *recordstore.Record {
 	bucket := d.getBucket(id)
 	records := d.records[d.bucketStarts[bucket]:d.bucketStarts[bucket+1]]
 	return &records[sort.Search(len(records)-1, func(index int) bool { return recordstore.CompareIDs(&records[index].ID, id) >= 0 })]
 }
 
 // findLast returns the last record of id, or nil.
-func (d *delta) findLast(id *external.OutputID) *recordstore.Record {
+func (d *delta) findLast(id *bitcoin.OutputID) *recordstore.Record {
 	bucket := d.getBucket(id)
 	records := d.records[d.bucketStarts[bucket]:d.bucketStarts[bucket+1]]
 	end := sort.Search(len(records), func(index int) bool { return recordstore.CompareIDs(&records[index].ID, id) > 0 })

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -19,7 +19,7 @@ type txidFilter []uint64
 // filterKey is the position of a txid in every txidFilter.
 type filterKey struct{ wordIndex, mask uint64 }
 
-func newFilterKey(id *external.OutputID) filterKey {
+func newFilterKey(id *bitcoin.OutputID) filterKey {
 	hash := binary.LittleEndian.Uint64(id[8:])
 	return filterKey{wordIndex: hash >> 32, mask: 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)}
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -31,7 +31,7 @@ type testingT interface {
 // harness drives an Index whose limits are so small that a few dozen blocks cause flushes and expiry.
 type harness struct {
 	t          testingT
-	chain      *externaltest.Chain
+	chain      *bitcointest.Chain
 	config     Config
 	limits     limits
 	fileSystem *vfs.MemFS
@@ -49,7 +49,7 @@ func newConfig(params *chaincfg.Params, directory string, spentWindow uint32) Co
 }
 
 func newHarness(t testingT) *harness {
-	chain := externaltest.NewChain(testSpentWindow)
+	chain := bitcointest.NewChain(testSpentWindow)
 	params := *chain.Params
 	params.CoinbaseMaturity = 2
 	chain.Params = &params
@@ -75,7 +75,7 @@ func (h *harness) openIndex(fileSystem vfs.FS) {
 	h.index = index
 }
 
-func (h *harness) getNode(block *externaltest.Block) *headertree.Node {
+func (h *harness) getNode(block *bitcointest.Block) *headertree.Node {
 	if node := h.config.Headers.Get(block.Ref.Hash); node != nil {
 		return node
 	}
@@ -84,12 +84,12 @@ func (h *harness) getNode(block *externaltest.Block) *headertree.Node {
 	return nodes[len(nodes)-1]
 }
 
-func (h *harness) connectBlock(block *externaltest.Block, mode Mode) error {
-	return h.index.ConnectBlock(PrepareBlock(h.getNode(block), externaltest.ParseBlock(block.MsgBlock)), mode)
+func (h *harness) connectBlock(block *bitcointest.Block, mode Mode) error {
+	return h.index.ConnectBlock(PrepareBlock(h.getNode(block), bitcointest.ParseBlock(block.MsgBlock)), mode)
 }
 
 // connectBlocks validates blocks until the first error, without waiting for flushes.
-func (h *harness) connectBlocks(blocks []*externaltest.Block) error {
+func (h *harness) connectBlocks(blocks []*bitcointest.Block) error {
 	for _, block := range blocks {
 		if err := h.connectBlock(block, Validate); err != nil {
 			return err
@@ -98,13 +98,13 @@ func (h *harness) connectBlocks(blocks []*externaltest.Block) error {
 	return nil
 }
 
-func (h *harness) listMissingBlocks(tip *externaltest.Block) []*externaltest.Block {
+func (h *harness) listMissingBlocks(tip *bitcointest.Block) []*bitcointest.Block {
 	return tip.ListBlocksAbove(h.index.FindConnectedAncestor(h.getNode(tip)).Height())
 }
 
 // connectChain connects the missing blocks up to tip. It waits for each flush, so that the contents
 // of the base do not depend on timing.
-func (h *harness) connectChain(tip *externaltest.Block, mode Mode) {
+func (h *harness) connectChain(tip *bitcointest.Block, mode Mode) {
 	for missing := h.listMissingBlocks(tip); len(missing) > 0; missing = h.listMissingBlocks(tip) {
 		require.NoError(h.t, h.connectBlock(missing[0], mode))
 		h.index.WaitForFlush()
@@ -112,26 +112,26 @@ func (h *harness) connectChain(tip *externaltest.Block, mode Mode) {
 }
 
 // executeChain connects the missing blocks up to tip, and makes each the executed pin.
-func (h *harness) executeChain(tip *externaltest.Block) {
+func (h *harness) executeChain(tip *bitcointest.Block) {
 	for _, block := range h.listMissingBlocks(tip) {
 		h.connectChain(block, Validate)
 		h.setExecutedPin(block)
 	}
 }
 
-func (h *harness) setExecutedPin(pin *externaltest.Block) {
+func (h *harness) setExecutedPin(pin *bitcointest.Block) {
 	require.NoError(h.t, h.index.SetExecutedPin(h.getNode(pin)))
 }
 
 // minePayments mines count valid blocks. Each spends a coinbase, creates an unspendable output, and
 // spends an output that it creates.
-func (h *harness) minePayments(tip *externaltest.Block, count int) *externaltest.Block {
+func (h *harness) minePayments(tip *bitcointest.Block, count int) *bitcointest.Block {
 	for range count {
-		if tip.Ref.Height < external.Height(h.chain.Params.CoinbaseMaturity) {
+		if tip.Ref.Height < bitcoin.Height(h.chain.Params.CoinbaseMaturity) {
 			tip = h.chain.MineBlock(tip)
 			continue
 		}
-		payment := h.chain.NewPayment(tip, externaltest.NewOutput(1000), externaltest.NewOutput(2000),
+		payment := h.chain.NewPayment(tip, bitcointest.NewOutput(1000), bitcointest.NewOutput(2000),
 			wire.NewTxOut(0, append([]byte{txscript.OP_RETURN}, tip.Ref.Hash[:]...)))
 		tip = h.chain.MineBlock(tip, payment, newSpend(payment, 0, 900))
 	}
@@ -139,18 +139,18 @@ func (h *harness) minePayments(tip *externaltest.Block, count int) *externaltest
 }
 
 func newSpend(source *wire.MsgTx, vout int, value int64) *wire.MsgTx {
-	return externaltest.NewTransaction([]wire.OutPoint{externaltest.GetOutpoint(source, vout)}, externaltest.NewOutput(value))
+	return bitcointest.NewTransaction([]wire.OutPoint{bitcointest.GetOutpoint(source, vout)}, bitcointest.NewOutput(value))
 }
 
 // getView returns a view that is released when the test ends.
-func (h *harness) getView(pin *externaltest.Block) external.View {
+func (h *harness) getView(pin *bitcointest.Block) bitcoin.View {
 	view, err := h.index.GetExecutionView(h.getNode(pin))
 	require.NoError(h.t, err)
 	h.t.Cleanup(view.Release)
 	return view
 }
 
-func (h *harness) getOutput(pin *externaltest.Block, outpoint wire.OutPoint) external.Output {
+func (h *harness) getOutput(pin *bitcointest.Block, outpoint wire.OutPoint) bitcoin.Output {
 	output, err := h.getView(pin).GetOutput(outpoint)
 	require.NoError(h.t, err)
 	return output
@@ -158,7 +158,7 @@ func (h *harness) getOutput(pin *externaltest.Block, outpoint wire.OutPoint) ext
 
 // requireAnswers compares the view at pin with the naive view, on the outputs of pin's chain and
 // of the chains of otherTips.
-func (h *harness) requireAnswers(pin *externaltest.Block, otherTips ...*externaltest.Block) {
+func (h *harness) requireAnswers(pin *bitcointest.Block, otherTips ...*bitcointest.Block) {
 	outpoints := listOutpoints(append(otherTips, pin)...)
 	require.NoError(h.t, compareViews(h.chain.NewView(pin), h.getView(pin), outpoints))
 }
@@ -174,9 +174,9 @@ func (h *harness) countStoredVersions(outpoints ...wire.OutPoint) int {
 }
 
 // listOutpoints returns the first vouts of each transaction on the chains of tips, and missing ones.
-func listOutpoints(tips ...*externaltest.Block) []wire.OutPoint {
+func listOutpoints(tips ...*bitcointest.Block) []wire.OutPoint {
 	var outpoints []wire.OutPoint
-	visited := map[*externaltest.Block]bool{}
+	visited := map[*bitcointest.Block]bool{}
 	for _, block := range tips {
 		for ; block != nil && !visited[block]; block = block.Parent {
 			visited[block] = true
@@ -192,10 +192,10 @@ func listOutpoints(tips ...*externaltest.Block) []wire.OutPoint {
 	return outpoints
 }
 
-func listIDs(outpoints []wire.OutPoint) []external.OutputID {
-	ids := make([]external.OutputID, len(outpoints))
+func listIDs(outpoints []wire.OutPoint) []bitcoin.OutputID {
+	ids := make([]bitcoin.OutputID, len(outpoints))
 	for index, outpoint := range outpoints {
-		ids[index] = external.NewOutputID(outpoint)
+		ids[index] = bitcoin.NewOutputID(outpoint)
 	}
 	return ids
 }
@@ -203,7 +203,7 @@ func listIDs(outpoints []wire.OutPoint) []external.OutputID {
 // answer holds the result of each kind of output query for one outpoint.
 type answer struct {
 	batchConfirmations        uint32
-	byOutpoint, inBatch, byID external.Output
+	byOutpoint, inBatch, byID bitcoin.Output
 	confirmations             uint32
 }
 
@@ -211,8 +211,8 @@ type answer struct {
 const maxSingleQueries = 96
 
 // queryOutpoints queries all outpoints in one batch, and a sample that depends on the pin singly.
-func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, error) {
-	outputs, batchOutputs := make([]external.Output, len(outpoints)), make([]external.Output, len(outpoints))
+func queryOutpoints(view bitcoin.View, outpoints []wire.OutPoint) ([]answer, error) {
+	outputs, batchOutputs := make([]bitcoin.Output, len(outpoints)), make([]bitcoin.Output, len(outpoints))
 	stride := len(outpoints)/maxSingleQueries + 1
 	var txids []chainhash.Hash
 	for index := 0; index < len(outpoints); index += stride {
@@ -241,7 +241,7 @@ func queryOutpoints(view external.View, outpoints []wire.OutPoint) ([]answer, er
 }
 
 // compareViews returns the first query error or differing answer.
-func compareViews(expectedView, actualView external.View, outpoints []wire.OutPoint) error {
+func compareViews(expectedView, actualView bitcoin.View, outpoints []wire.OutPoint) error {
 	expected, err := queryOutpoints(expectedView, outpoints)
 	if err != nil {
 		return err

@@ -6,18 +6,18 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // RetainViews keeps the views from pinHeight on available, however far the executed pin advances. It
 // replaces the previous value, and restores nothing that has expired.
-func (x *Index) RetainViews(pinHeight external.Height) { x.retainedHeight.Store(&pinHeight) }
+func (x *Index) RetainViews(pinHeight bitcoin.Height) { x.retainedHeight.Store(&pinHeight) }
 
 // getOldestViewHeight returns the height from which the floor's distance counts.
-func (x *Index) getOldestViewHeight(executedPin *headertree.Node) external.Height {
+func (x *Index) getOldestViewHeight(executedPin *headertree.Node) bitcoin.Height {
 	if retained := x.retainedHeight.Load(); retained != nil {
 		return min(executedPin.Height(), *retained+x.limits.viewMargin)
 	}
@@ -26,7 +26,7 @@ func (x *Index) getOldestViewHeight(executedPin *headertree.Node) external.Heigh
 
 // GetHistoricalView is GetView, and also serves an orphaned pin whose deltas an eviction or a restart has
 // discarded. It rebuilds them from the results of loadBlock, for this view only.
-func (x *Index) GetHistoricalView(pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (external.View, error) {
+func (x *Index) GetHistoricalView(pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (bitcoin.View, error) {
 	connected, err := x.GetView(pin)
 	if !errors.Is(err, errkind.ErrUnavailable) {
 		return connected, err

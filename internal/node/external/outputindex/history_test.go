@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -24,9 +24,9 @@ func TestRetainedAndOrphanedPinsKeepTheirAnswers(t *testing.T) {
 	require.False(t, h.index.HasBlock(h.getNode(orphan)))
 
 	loadBlock := func(hash chainhash.Hash) (*rawblock.Block, error) {
-		return externaltest.ParseBlock(h.chain.GetBlock(hash).MsgBlock), nil
+		return bitcointest.ParseBlock(h.chain.GetBlock(hash).MsgBlock), nil
 	}
-	for _, pin := range []*externaltest.Block{oldest, orphan, orphan, tip} {
+	for _, pin := range []*bitcointest.Block{oldest, orphan, orphan, tip} {
 		view, err := h.index.GetHistoricalView(h.getNode(pin), loadBlock)
 		require.NoError(t, err)
 		require.NoError(t, compareViews(h.chain.NewView(pin), view, listOutpoints(orphan, tip)))

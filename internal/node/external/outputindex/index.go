@@ -39,8 +39,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common/lru"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -69,7 +69,7 @@ type Config struct {
 	Headers *headertree.Tree
 	Logger  *slog.Logger
 	// MinUndoHeight is the lowest fork that the undo log must serve. Nil disables the log, which grows until SetMinUndoHeight raises this.
-	MinUndoHeight *external.Height
+	MinUndoHeight *bitcoin.Height
 }
 
 // Index is the output index. It is safe for concurrent use.
@@ -85,7 +85,7 @@ type Index struct {
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
 	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.
-	retainedHeight atomic.Pointer[external.Height]
+	retainedHeight atomic.Pointer[bitcoin.Height]
 	orphanedDeltas *lru.Cache[chainhash.Hash, *delta]
 
 	mutex sync.Mutex
@@ -182,7 +182,7 @@ func (x *Index) FindConnectedAncestor(target *headertree.Node) *headertree.Node 
 
 // GetView returns the view at pin. It returns errkind.ErrUnavailable if pin is not connected, or
 // is so far below the executed pin that records of its spent window may have been deleted.
-func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
+func (x *Index) GetView(pin *headertree.Node) (bitcoin.View, error) {
 	reader, err := x.openViewReader(pin)
 	if err != nil {
 		return nil, err
@@ -191,7 +191,7 @@ func (x *Index) GetView(pin *headertree.Node) (external.View, error) {
 }
 
 // GetExecutionView is GetView for the pin of the block that is executed next. It fills the cache, however far that pin is behind.
-func (x *Index) GetExecutionView(pin *headertree.Node) (external.View, error) {
+func (x *Index) GetExecutionView(pin *headertree.Node) (bitcoin.View, error) {
 	reader, err := x.openViewReader(pin)
 	if err != nil {
 		return nil, err

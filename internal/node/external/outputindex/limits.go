@@ -3,8 +3,8 @@ package outputindex
 import (
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 )
 
 // MaxUnflushedBlocks is the most blocks of one chain that are held only in memory. It bounds the
@@ -21,7 +21,7 @@ type limits struct {
 	maxUnflushedBlocks int
 	// viewMargin is how far below the executed pin views remain available, for calls at recent
 	// local blocks.
-	viewMargin external.Height
+	viewMargin bitcoin.Height
 	// maxFlushPause bounds the random pause before each write of a paced flush. At 40 million outputs
 	// a flush has about 9 writes, and the next one is due after a minute.
 	maxFlushPause time.Duration
@@ -53,6 +53,6 @@ func (l limits) getMaxDeltaCount() int { return 3 * l.maxUnflushedBlocks }
 
 // getExpiryHeight returns that of a generation whose base ends at tip. It serves views up to its
 // highest possible delta, and is kept for the margin after that.
-func (l limits) getExpiryHeight(tip, executedPin *headertree.Node) external.Height {
-	return max(tip.Height()+external.Height(l.maxUnflushedBlocks), executedPin.Height()) + l.viewMargin
+func (l limits) getExpiryHeight(tip, executedPin *headertree.Node) bitcoin.Height {
+	return max(tip.Height()+bitcoin.Height(l.maxUnflushedBlocks), executedPin.Height()) + l.viewMargin
 }

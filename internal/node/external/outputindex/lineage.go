@@ -1,7 +1,7 @@
 package outputindex
 
 import (
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -11,11 +11,11 @@ type lineage []segment
 // segment includes what the blocks of branch up to lastHeight wrote.
 type segment struct {
 	branch     recordstore.BranchID
-	lastHeight external.Height
+	lastHeight bitcoin.Height
 }
 
 // getLastHeight returns 0, which is below every record, for a branch outside l.
-func (l lineage) getLastHeight(branch recordstore.BranchID) external.Height {
+func (l lineage) getLastHeight(branch recordstore.BranchID) bitcoin.Height {
 	for _, candidate := range l {
 		if candidate.branch == branch {
 			return candidate.lastHeight

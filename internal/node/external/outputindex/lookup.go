@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
@@ -17,13 +17,13 @@ type lookup struct {
 	records []recordstore.Record
 	probes  []filterProbe
 	// outpointIDs is the buffer of view.GetOutputs and view.GetConfirmationsBatch.
-	outpointIDs []external.OutputID
+	outpointIDs []bitcoin.OutputID
 	// The buffers of readThroughCache.
 	cacheProbes []cacheProbe
-	uncachedIDs []external.OutputID
+	uncachedIDs []bitcoin.OutputID
 	prefetches  prefetch.Queue
 	// baseIDs are the ids that no delta holds, and baseIndexes their indexes in records.
-	baseIDs     []external.OutputID
+	baseIDs     []bitcoin.OutputID
 	baseIndexes []int
 
 	// The state of findTransaction. shadowedVouts has a bit for each output that a newer record decided.
@@ -53,7 +53,7 @@ func (l *lookup) release() {
 }
 
 // readRecords returns the record of each of ids.
-func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, error) {
+func (l *lookup) readRecords(ids []bitcoin.OutputID) ([]recordstore.Record, error) {
 	l.records = slices.Grow(l.records[:0], len(ids))[:len(ids)]
 	clear(l.records)
 	l.baseIDs, l.baseIndexes = l.baseIDs[:0], l.baseIndexes[:0]
@@ -71,7 +71,7 @@ func (l *lookup) readRecords(ids []external.OutputID) ([]recordstore.Record, err
 }
 
 // readThroughCache returns a probe with the record of each of ids. l.reader is that of source.
-func (l *lookup) readThroughCache(source *view, ids []external.OutputID) ([]cacheProbe, error) {
+func (l *lookup) readThroughCache(source *view, ids []bitcoin.OutputID) ([]cacheProbe, error) {
 	cache, pin := source.cache, source.pin
 	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
 	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
@@ -130,7 +130,7 @@ type filterProbe struct {
 }
 
 // probeGroupFilters sets l.probes[i] for ids[i]. The inner loop is so short that its cache misses overlap.
-func (l *lookup) probeGroupFilters(ids []external.OutputID) {
+func (l *lookup) probeGroupFilters(ids []bitcoin.OutputID) {
 	probes := l.probes[:0]
 	for index := range ids {
 		probes = append(probes, filterProbe{key: newFilterKey(&ids[index])})
@@ -193,7 +193,7 @@ func (l *lookup) inspectBaseOutput(versions []recordstore.Version) bool {
 
 func (l *lookup) inspectRecord(record *recordstore.Record) bool {
 	voutBit := uint64(1) << record.ID[len(record.ID)-1]
-	if record.HasSummary || (l.shadowedVouts&voutBit == 0 && l.window.getStatus(record) != external.StatusAbsent) {
+	if record.HasSummary || (l.shadowedVouts&voutBit == 0 && l.window.getStatus(record) != bitcoin.StatusAbsent) {
 		l.found = *record
 		return false
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 )
 
 // mainnetAnswers is testdata/mainnet-answers.json, which an independent parser computed.
@@ -27,7 +27,7 @@ type mainnetAnswers struct {
 }
 
 type mainnetPin struct {
-	Height       external.Height `json:"height"`
+	Height       bitcoin.Height  `json:"height"`
 	Hash         chainhash.Hash  `json:"hash"`
 	UnspentCount int             `json:"unspent_count"`
 	UnspentValue uint64          `json:"unspent_value"`
@@ -35,25 +35,25 @@ type mainnetPin struct {
 }
 
 type mainnetAnswer struct {
-	Txid          chainhash.Hash  `json:"txid"`
-	Vout          uint32          `json:"vout"`
-	Status        string          `json:"status"`
-	Value         uint64          `json:"value"`
-	ScriptSHA256  string          `json:"script_sha256"`
-	Height        external.Height `json:"height"`
-	Confirmations uint32          `json:"confirmations"`
-	Coinbase      bool            `json:"coinbase"`
-	SpentHeight   external.Height `json:"spent_height"`
+	Txid          chainhash.Hash `json:"txid"`
+	Vout          uint32         `json:"vout"`
+	Status        string         `json:"status"`
+	Value         uint64         `json:"value"`
+	ScriptSHA256  string         `json:"script_sha256"`
+	Height        bitcoin.Height `json:"height"`
+	Confirmations uint32         `json:"confirmations"`
+	Coinbase      bool           `json:"coinbase"`
+	SpentHeight   bitcoin.Height `json:"spent_height"`
 }
 
 func TestMainnetAnswers(t *testing.T) {
 	t.Parallel()
 	expected, blocks := loadMainnetAnswers(t), loadMainnetBlocks(t)
-	var ids []external.OutputID
+	var ids []bitcoin.OutputID
 	for _, block := range blocks {
 		for _, transaction := range block.MsgBlock().Transactions {
 			for vout := range transaction.TxOut {
-				ids = append(ids, external.NewOutputID(externaltest.GetOutpoint(transaction, vout)))
+				ids = append(ids, bitcoin.NewOutputID(bitcointest.GetOutpoint(transaction, vout)))
 			}
 		}
 	}
@@ -63,11 +63,11 @@ func TestMainnetAnswers(t *testing.T) {
 	defer index.Close()
 
 	// Each pin is checked as the tip, and again from the base, at the end of the view margin.
-	checkedCount, lastHeight := 0, external.Height(len(blocks)-1)
+	checkedCount, lastHeight := 0, bitcoin.Height(len(blocks)-1)
 	for _, block := range blocks[1:] {
 		nodes, err := config.Headers.AddHeaders([]wire.BlockHeader{block.MsgBlock().Header})
 		require.NoError(t, err)
-		require.NoError(t, index.ConnectBlock(PrepareBlock(nodes[0], externaltest.ParseBlock(block.MsgBlock())), Validate))
+		require.NoError(t, index.ConnectBlock(PrepareBlock(nodes[0], bitcointest.ParseBlock(block.MsgBlock())), Validate))
 		require.NoError(t, index.SetExecutedPin(nodes[0]))
 		for _, pin := range expected.Pins {
 			if height := nodes[0].Height(); height == pin.Height || height == min(pin.Height+index.limits.viewMargin, lastHeight) {
@@ -83,12 +83,12 @@ func TestMainnetAnswers(t *testing.T) {
 	require.Equal(t, 2*len(expected.Pins), checkedCount)
 }
 
-func requireMainnetTotals(t *testing.T, view external.View, expected mainnetPin, ids []external.OutputID) {
-	outputs := make([]external.Output, len(ids))
+func requireMainnetTotals(t *testing.T, view bitcoin.View, expected mainnetPin, ids []bitcoin.OutputID) {
+	outputs := make([]bitcoin.Output, len(ids))
 	require.NoError(t, view.GetOutputsByID(ids, outputs))
 	actual := mainnetPin{Height: view.Pin().Height, Hash: view.Pin().Hash, Answers: expected.Answers}
 	for _, output := range outputs {
-		if output.Status == external.StatusUnspent {
+		if output.Status == bitcoin.StatusUnspent {
 			actual.UnspentCount++
 			actual.UnspentValue += output.Value
 		}
@@ -96,13 +96,13 @@ func requireMainnetTotals(t *testing.T, view external.View, expected mainnetPin,
 	require.Equal(t, expected, actual)
 }
 
-func requireMainnetAnswers(t *testing.T, view external.View, answers []mainnetAnswer) {
+func requireMainnetAnswers(t *testing.T, view bitcoin.View, answers []mainnetAnswer) {
 	for _, expected := range answers {
 		results, err := queryOutpoints(view, []wire.OutPoint{{Hash: expected.Txid, Index: expected.Vout}})
 		require.NoError(t, err)
 		output := results[0].byOutpoint
 		require.Equal(t, output, results[0].byID)
-		if expected.Status == external.StatusAbsent.String() {
+		if expected.Status == bitcoin.StatusAbsent.String() {
 			require.Zero(t, output, "output %s:%d at pin %s", expected.Txid, expected.Vout, view.Pin())
 			continue
 		}

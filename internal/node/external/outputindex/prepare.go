@@ -7,11 +7,11 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 )
 
 // PreparedBlock is a block with all the work done that does not depend on its ancestors. It serves
@@ -56,7 +56,7 @@ func PrepareBlock(node *headertree.Node, body *rawblock.Block) *PreparedBlock {
 	block.applyTransactions(node.Height())
 	writes := block.created
 	for _, input := range block.olderInputs {
-		writes = append(writes, recordstore.Record{ID: external.NewOutputID(body.Inputs[input.index].Outpoint)})
+		writes = append(writes, recordstore.Record{ID: bitcoin.NewOutputID(body.Inputs[input.index].Outpoint)})
 	}
 	block.delta = newDelta(node, writes)
 	for index := range block.olderInputs {
@@ -66,7 +66,7 @@ func PrepareBlock(node *headertree.Node, body *rawblock.Block) *PreparedBlock {
 }
 
 // applyTransactions creates the outputs, spends those that later transactions name, and lists the other inputs.
-func (b *PreparedBlock) applyTransactions(height external.Height) {
+func (b *PreparedBlock) applyTransactions(height bitcoin.Height) {
 	outputsByTxid := make(map[chainhash.Hash][]recordstore.Record, len(b.body.Transactions))
 	inputIndex := 0
 	for position := range b.body.Transactions {
@@ -86,15 +86,15 @@ func (b *PreparedBlock) applyTransactions(height external.Height) {
 }
 
 // spendOutput has no effect unless record is spendable.
-func (b *PreparedBlock) spendOutput(inputIndex int, record *recordstore.Record, height external.Height) {
+func (b *PreparedBlock) spendOutput(inputIndex int, record *recordstore.Record, height bitcoin.Height) {
 	if isSpendable(record) {
 		record.SpentHeight, b.spent[inputIndex] = height, record
 	}
 }
 
 // createOutputs adds the records of transaction to b.created, and returns them without the summary.
-func (b *PreparedBlock) createOutputs(transaction *rawblock.Transaction, height external.Height, isCoinbase bool) []recordstore.Record {
-	firstID, suffix := external.NewOutputID(wire.OutPoint{Hash: transaction.Txid}), getTxidSuffix(&transaction.Txid)
+func (b *PreparedBlock) createOutputs(transaction *rawblock.Transaction, height bitcoin.Height, isCoinbase bool) []recordstore.Record {
+	firstID, suffix := bitcoin.NewOutputID(wire.OutPoint{Hash: transaction.Txid}), getTxidSuffix(&transaction.Txid)
 	outputs, start := b.body.GetOutputs(transaction), len(b.created)
 	needsSummary := len(outputs) > maxScannedOutputs
 	for vout, output := range outputs {

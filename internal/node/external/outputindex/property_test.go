@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -47,7 +47,7 @@ func drawLimits(t *rapid.T) limits {
 		retainedBlocks:     retained,
 		minFlushBlocks:     minFlush,
 		maxUnflushedBlocks: retained + minFlush,
-		viewMargin:         external.Height(rapid.IntRange(0, 3).Draw(t, "viewMargin")),
+		viewMargin:         bitcoin.Height(rapid.IntRange(0, 3).Draw(t, "viewMargin")),
 		shardCount:         rapid.IntRange(1, 10).Draw(t, "shardCount"),
 		maxRotationCommits: rapid.IntRange(1, 5).Draw(t, "maxRotationCommits"),
 	}
@@ -55,8 +55,8 @@ func drawLimits(t *rapid.T) limits {
 
 // drawBlockTree returns the blocks of a few branches, newest first. They share one pool of
 // transactions, so that txids repeat and inputs are missing or spent.
-func drawBlockTree(t *rapid.T, chain *externaltest.Chain) []*externaltest.Block {
-	blocks, pool := []*externaltest.Block{chain.Genesis}, slices.Clone(chain.Genesis.Transactions)
+func drawBlockTree(t *rapid.T, chain *bitcointest.Chain) []*bitcointest.Block {
+	blocks, pool := []*bitcointest.Block{chain.Genesis}, slices.Clone(chain.Genesis.Transactions)
 	for range rapid.IntRange(3, 6).Draw(t, "branchCount") {
 		tip := rapid.SampledFrom(blocks).Draw(t, "fork")
 		for range 25 - rapid.IntRange(0, 24).Draw(t, "omittedBlockCount") {
@@ -68,7 +68,7 @@ func drawBlockTree(t *rapid.T, chain *externaltest.Chain) []*externaltest.Block 
 }
 
 // drawBlock returns a child of parent, and pool with its new transactions.
-func drawBlock(t *rapid.T, chain *externaltest.Chain, parent *externaltest.Block, pool []*wire.MsgTx) (*externaltest.Block, []*wire.MsgTx) {
+func drawBlock(t *rapid.T, chain *bitcointest.Chain, parent *bitcointest.Block, pool []*wire.MsgTx) (*bitcointest.Block, []*wire.MsgTx) {
 	var transactions []*wire.MsgTx
 	for range rapid.IntRange(0, 4).Draw(t, "transactionCount") {
 		transaction := pool[rapid.IntRange(0, len(pool)-1).Draw(t, "repeated")]
@@ -84,28 +84,28 @@ func drawBlock(t *rapid.T, chain *externaltest.Chain, parent *externaltest.Block
 
 func drawTransaction(t *rapid.T, pool []*wire.MsgTx) *wire.MsgTx {
 	inputs := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) wire.OutPoint {
-		return externaltest.GetOutpoint(rapid.SampledFrom(pool).Draw(t, "source"), rapid.SampledFrom([]int{0, 1, 2, summaryVout}).Draw(t, "vout"))
+		return bitcointest.GetOutpoint(rapid.SampledFrom(pool).Draw(t, "source"), rapid.SampledFrom([]int{0, 1, 2, summaryVout}).Draw(t, "vout"))
 	}), 1, 3).Draw(t, "inputs")
 	outputs := rapid.SliceOfN(rapid.SampledFrom([]*wire.TxOut{
-		externaltest.NewOutput(0),
-		externaltest.NewOutput(1000),
-		externaltest.NewOutput(-1),
+		bitcointest.NewOutput(0),
+		bitcointest.NewOutput(1000),
+		bitcointest.NewOutput(-1),
 		wire.NewTxOut(math.MaxInt64, nil),
 		wire.NewTxOut(0, []byte{txscript.OP_RETURN}),
 	}), 0, 3).Draw(t, "outputs")
 	if rapid.IntRange(0, 3).Draw(t, "size") == 3 {
 		outputs = append(outputs, slices.Repeat([]*wire.TxOut{wire.NewTxOut(0, []byte{txscript.OP_RETURN})}, maxScannedOutputs)...)
 	}
-	return externaltest.NewTransaction(inputs, outputs...)
+	return bitcointest.NewTransaction(inputs, outputs...)
 }
 
 type indexMachine struct {
 	*harness
-	blocks      []*externaltest.Block
+	blocks      []*bitcointest.Block
 	outpoints   []wire.OutPoint
-	executedPin *externaltest.Block
+	executedPin *bitcointest.Block
 	// heldViews are checked at the end, after all later changes to the index.
-	heldViews []external.View
+	heldViews []bitcoin.View
 }
 
 func (m *indexMachine) connectTarget(t *rapid.T) {
@@ -168,7 +168,7 @@ func (m *indexMachine) restartIndex(*rapid.T) {
 	m.setExecutedPin(m.executedPin)
 }
 
-func (m *indexMachine) checkView(view external.View) {
+func (m *indexMachine) checkView(view bitcoin.View) {
 	expected, err := m.chain.GetView(view.Pin().Hash)
 	require.NoError(m.t, err)
 	require.NoError(m.t, compareViews(expected, view, m.outpoints))

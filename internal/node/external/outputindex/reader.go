@@ -6,7 +6,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -23,7 +23,7 @@ type reader struct {
 	groups      []deltaGroup
 	base        *sharedSnapshot
 	lineage     lineage
-	floorHeight external.Height
+	floorHeight bitcoin.Height
 }
 
 // deltaGroup is consecutive deltas, newest first, and a filter of all their txids.
@@ -42,7 +42,7 @@ func (r *reader) setDeltas(deltas []*delta) {
 }
 
 // isSpendableAt reports whether record, which was created at or below height, is spendable there.
-func isSpendableAt(record *recordstore.Record, height external.Height) bool {
+func isSpendableAt(record *recordstore.Record, height bitcoin.Height) bool {
 	return !record.Unspendable && (record.SpentHeight == 0 || record.SpentHeight > height)
 }
 
@@ -56,7 +56,7 @@ func getTxidSuffix(txid *chainhash.Hash) recordstore.TxidSuffix {
 }
 
 // filterDeltas yields the deltas that may hold the transaction of id, newest first.
-func (r *reader) filterDeltas(id *external.OutputID) iter.Seq[*delta] {
+func (r *reader) filterDeltas(id *bitcoin.OutputID) iter.Seq[*delta] {
 	return func(yield func(*delta) bool) {
 		key := newFilterKey(id)
 		for index := range r.groups {
@@ -73,7 +73,7 @@ func (r *reader) filterDeltas(id *external.OutputID) iter.Seq[*delta] {
 }
 
 // findInDeltas returns the latest record of id in the deltas, or nil.
-func (r *reader) findInDeltas(id *external.OutputID) *recordstore.Record {
+func (r *reader) findInDeltas(id *bitcoin.OutputID) *recordstore.Record {
 	for candidate := range r.filterDeltas(id) {
 		if record := candidate.findLast(id); record != nil {
 			return record
@@ -83,13 +83,13 @@ func (r *reader) findInDeltas(id *external.OutputID) *recordstore.Record {
 }
 
 // readRecordsInParallel returns the record of each of ids.
-func (r *reader) readRecordsInParallel(ids []external.OutputID) ([]recordstore.Record, error) {
+func (r *reader) readRecordsInParallel(ids []bitcoin.OutputID) ([]recordstore.Record, error) {
 	records := make([]recordstore.Record, len(ids))
 	return records, r.readRecordsInto(ids, func(index int) *recordstore.Record { return &records[index] })
 }
 
 // readRecordsInto stores the record of each ids[index] in getTarget(index), in parallel.
-func (r *reader) readRecordsInto(ids []external.OutputID, getTarget func(index int) *recordstore.Record) error {
+func (r *reader) readRecordsInto(ids []bitcoin.OutputID, getTarget func(index int) *recordstore.Record) error {
 	chunkSize := max(minLookupsPerWorker, len(ids)/process.CountCores()+1)
 	var group errgroup.Group
 	for start := 0; start < len(ids); start += chunkSize {

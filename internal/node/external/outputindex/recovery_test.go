@@ -16,9 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -45,7 +45,7 @@ func TestCrashAtAnyWriteRecoversToAConsistentBlock(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
 	// As in production, the margin covers the blocks that a crash can lose.
-	h.limits.viewMargin = external.Height(h.limits.maxUnflushedBlocks)
+	h.limits.viewMargin = bitcoin.Height(h.limits.maxUnflushedBlocks)
 	fork := h.minePayments(h.chain.Genesis, 20)
 	oldTip, newTip := h.minePayments(fork, 6), h.minePayments(fork, 9)
 
@@ -57,7 +57,7 @@ func TestCrashAtAnyWriteRecoversToAConsistentBlock(t *testing.T) {
 
 	var warnings bytes.Buffer
 	h.config.Logger = slog.New(slog.NewTextHandler(&warnings, nil))
-	var recoveredHeight external.Height
+	var recoveredHeight bitcoin.Height
 	for _, image := range append(recorder.images, h.fileSystem.CrashClone(vfs.CrashCloneCfg{})) {
 		h.openIndex(image)
 		recoveredHeight = h.index.FindConnectedAncestor(h.getNode(newTip)).Height()
@@ -71,7 +71,7 @@ func TestCrashAtAnyWriteRecoversToAConsistentBlock(t *testing.T) {
 
 // newDiskHarness returns a harness whose tables are memory-mapped files, and the tip of its chain.
 // The base ends at height 30.
-func newDiskHarness(t *testing.T) (*harness, *externaltest.Block) {
+func newDiskHarness(t *testing.T) (*harness, *bitcointest.Block) {
 	directory := t.TempDir()
 	h := newHarness(t)
 	h.config.Directory = directory

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -18,7 +18,7 @@ func TestOutputHasTheRightStatusAtEveryPinOfTwoBranches(t *testing.T) {
 	//      \ B1 - B2 (created) - B3 (spent)
 	h := newHarness(t)
 	fork := h.minePayments(h.chain.Genesis, 2)
-	payment := h.chain.NewPayment(fork, externaltest.NewOutput(500))
+	payment := h.chain.NewPayment(fork, bitcointest.NewOutput(500))
 	a1, b1 := h.chain.MineBlock(fork, payment), h.chain.MineBlock(fork)
 	b2 := h.chain.MineBlock(b1, payment)
 	b3 := h.chain.MineBlock(b2, newSpend(payment, 0, 400))
@@ -28,17 +28,17 @@ func TestOutputHasTheRightStatusAtEveryPinOfTwoBranches(t *testing.T) {
 		h.connectChain(h.chain.MineEmptyBlocks(a1, extension), Validate)
 		h.connectChain(h.chain.MineEmptyBlocks(b3, extension), Validate)
 		for _, expected := range []struct {
-			pin    *externaltest.Block
-			status external.Status
-			height external.Height
+			pin    *bitcointest.Block
+			status bitcoin.Status
+			height bitcoin.Height
 		}{
-			{fork, external.StatusAbsent, 0},
-			{a1, external.StatusUnspent, a1.Ref.Height},
-			{b1, external.StatusAbsent, 0},
-			{b2, external.StatusUnspent, b2.Ref.Height},
-			{b3, external.StatusRecentlySpent, b2.Ref.Height},
+			{fork, bitcoin.StatusAbsent, 0},
+			{a1, bitcoin.StatusUnspent, a1.Ref.Height},
+			{b1, bitcoin.StatusAbsent, 0},
+			{b2, bitcoin.StatusUnspent, b2.Ref.Height},
+			{b3, bitcoin.StatusRecentlySpent, b2.Ref.Height},
 		} {
-			output := h.getOutput(expected.pin, externaltest.GetOutpoint(payment, 0))
+			output := h.getOutput(expected.pin, bitcointest.GetOutpoint(payment, 0))
 			require.Equal(t, expected.status, output.Status, "pin %s", expected.pin.Ref)
 			require.Equal(t, expected.height, output.Height, "pin %s", expected.pin.Ref)
 		}
@@ -54,7 +54,7 @@ func TestQueriesDuringAnEightBlockReorgMatchTheirPin(t *testing.T) {
 	h.connectChain(oldTip, Validate)
 	outpoints := listOutpoints(oldTip, newTip)
 
-	var pin atomic.Pointer[externaltest.Block]
+	var pin atomic.Pointer[bitcointest.Block]
 	var queryCount atomic.Int64
 	pin.Store(oldTip)
 	viewOpened := make(chan struct{})
@@ -95,7 +95,7 @@ func TestQueriesDuringAnEightBlockReorgMatchTheirPin(t *testing.T) {
 func TestBranchesConnectConcurrently(t *testing.T) {
 	h := newHarness(t)
 	fork := h.minePayments(h.chain.Genesis, 20)
-	tips := []*externaltest.Block{h.minePayments(fork, 40), h.minePayments(fork, 40), h.minePayments(fork, 40)}
+	tips := []*bitcointest.Block{h.minePayments(fork, 40), h.minePayments(fork, 40), h.minePayments(fork, 40)}
 	var writers errgroup.Group
 	for _, tip := range tips {
 		blocks := h.listMissingBlocks(tip)
@@ -157,8 +157,8 @@ func TestExpiryCountsFromTheExecutedPin(t *testing.T) {
 	tip := h.minePayments(early, 50)
 	h.connectChain(tip, Validate)
 	payment := early.Transactions[1]
-	spent, unspent, unspendable := externaltest.GetOutpoint(payment, 0), externaltest.GetOutpoint(payment, 1), externaltest.GetOutpoint(payment, 2)
-	orphaned := externaltest.GetOutpoint(orphan.Transactions[0], 0)
+	spent, unspent, unspendable := bitcointest.GetOutpoint(payment, 0), bitcointest.GetOutpoint(payment, 1), bitcointest.GetOutpoint(payment, 2)
+	orphaned := bitcointest.GetOutpoint(orphan.Transactions[0], 0)
 	require.Equal(t, 4, h.countStoredVersions(spent, unspent, unspendable, orphaned))
 	h.requireAnswers(orphan, tip)
 
@@ -172,7 +172,7 @@ func TestExpiryCountsFromTheExecutedPin(t *testing.T) {
 
 	connectable := tip.Ancestor(tip.Ref.Height - testSpentWindow)
 	require.True(t, h.index.HasBlock(h.getNode(connectable)))
-	for _, expired := range []*externaltest.Block{connectable, early, orphan} {
+	for _, expired := range []*bitcointest.Block{connectable, early, orphan} {
 		_, err := h.index.GetView(h.getNode(expired))
 		require.ErrorIs(t, err, errkind.ErrUnavailable)
 	}
@@ -200,7 +200,7 @@ func TestRestartAfterAReorgDeeperThanTheUndoDataRebuilds(t *testing.T) {
 
 	require.ErrorIs(t, h.connectBlock(newTip.Ancestor(fork.Ref.Height+1), Validate), errkind.ErrUnavailable)
 	require.Len(t, h.listMissingBlocks(newTip), int(newTip.Ref.Height))
-	for _, block := range []*externaltest.Block{fork.Ancestor(10), fork, newTip} {
+	for _, block := range []*bitcointest.Block{fork.Ancestor(10), fork, newTip} {
 		h.connectChain(block, Validate)
 		h.requireAnswers(oldTip, newTip)
 	}
@@ -210,7 +210,7 @@ func TestRestartAfterAReorgDeeperThanTheUndoDataRebuilds(t *testing.T) {
 	h.executeChain(newTip)
 	h.requireAnswers(newTip, oldTip)
 	require.Len(t, h.index.state.Load().catalog.generations, 1)
-	require.Equal(t, 1, h.countStoredVersions(externaltest.GetOutpoint(fork.Transactions[1], 1)))
+	require.Equal(t, 1, h.countStoredVersions(bitcointest.GetOutpoint(fork.Transactions[1], 1)))
 }
 
 func TestExecutedPinWhoseWindowHasExpiredRebuilds(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -25,13 +25,13 @@ const (
 	maxSummarySearchBatch = 1024
 )
 
-func replaceVout(id external.OutputID, vout uint32) external.OutputID {
-	binary.BigEndian.PutUint32(id[external.OutputIDPrefixBytes:], vout)
+func replaceVout(id bitcoin.OutputID, vout uint32) bitcoin.OutputID {
+	binary.BigEndian.PutUint32(id[bitcoin.OutputIDPrefixBytes:], vout)
 	return id
 }
 
 func isSummary(record *recordstore.Record) bool {
-	return binary.BigEndian.Uint32(record.ID[external.OutputIDPrefixBytes:]) == summaryVout
+	return binary.BigEndian.Uint32(record.ID[bitcoin.OutputIDPrefixBytes:]) == summaryVout
 }
 
 // newSummary returns the summary of a new transaction with outputs.
@@ -49,7 +49,7 @@ func setSearchStart(summary *recordstore.Record, vout uint64) {
 
 // listChangedSummaries returns the summaries that the newest delta of r must update.
 func (r *reader) listChangedSummaries() ([]recordstore.Record, error) {
-	var ids []external.OutputID
+	var ids []bitcoin.OutputID
 	for index := range r.deltas[0].records {
 		if record := &r.deltas[0].records[index]; record.HasSummary && !isSpendable(record) {
 			ids = append(ids, replaceVout(record.ID, summaryVout))
@@ -77,7 +77,7 @@ func (r *reader) updateSummary(summary recordstore.Record) (recordstore.Record, 
 	search := r.acquireLookup()
 	defer search.release()
 	outputCount, start := summary.Value>>32, summary.Value&math.MaxUint32
-	var ids []external.OutputID
+	var ids []bitcoin.OutputID
 	for offset := uint64(0); offset < outputCount; offset += uint64(len(ids)) {
 		ids = ids[:0]
 		for index := range min(offset+1, outputCount-offset, maxSummarySearchBatch) {

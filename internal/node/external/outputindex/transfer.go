@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -21,11 +21,11 @@ const RangeCount = 256
 // replaced tables occupy the disk until Release.
 type Exporter struct {
 	reader      *reader
-	floorHeight external.Height
+	floorHeight bitcoin.Height
 }
 
-func getExportFloorHeight(pin *headertree.Node, spentWindow uint32) external.Height {
-	return pin.Height() - min(pin.Height(), external.Height(spentWindow))
+func getExportFloorHeight(pin *headertree.Node, spentWindow uint32) bitcoin.Height {
+	return pin.Height() - min(pin.Height(), bitcoin.Height(spentWindow))
 }
 
 // NewExporter returns an Exporter at pin, which the caller must release. It fails as GetView does.
@@ -76,7 +76,7 @@ func (s *exportScan) exportBaseOutput(versions []recordstore.Version) error {
 	return s.exportOutput(&versions[0].ID, versions)
 }
 
-func (s *exportScan) exportOutput(id *external.OutputID, baseVersions []recordstore.Version) error {
+func (s *exportScan) exportOutput(id *bitcoin.OutputID, baseVersions []recordstore.Version) error {
 	s.records = s.records[:0]
 	var resolved recordstore.Record
 	for index := range baseVersions {

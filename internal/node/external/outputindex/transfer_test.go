@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
@@ -23,7 +23,7 @@ func (h *harness) newSibling() *harness {
 	return &sibling
 }
 
-func (h *harness) exportRecords(pin *externaltest.Block, idPrefix ...byte) []recordstore.Record {
+func (h *harness) exportRecords(pin *bitcointest.Block, idPrefix ...byte) []recordstore.Record {
 	exporter, err := h.index.NewExporter(h.getNode(pin))
 	require.NoError(h.t, err)
 	defer exporter.Release()
@@ -36,7 +36,7 @@ func (h *harness) exportRecords(pin *externaltest.Block, idPrefix ...byte) []rec
 }
 
 // startImport writes every range of h's export at pin to target.
-func (h *harness) startImport(pin *externaltest.Block, target *Index) *Importer {
+func (h *harness) startImport(pin *bitcointest.Block, target *Index) *Importer {
 	importer, err := target.StartImport(h.getNode(pin))
 	require.NoError(h.t, err)
 	var writers errgroup.Group

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -17,8 +17,8 @@ import (
 // undoLog describes the undo files, which hold every version of a generation that a compaction has deleted
 // since its floor was at FirstFloorHeight. Only the sole generation of a catalog has one. It is immutable.
 type undoLog struct {
-	FirstFloorHeight external.Height `json:"first_floor_height"`
-	FileCount        uint32          `json:"file_count"`
+	FirstFloorHeight bitcoin.Height `json:"first_floor_height"`
+	FileCount        uint32         `json:"file_count"`
 }
 
 // floorHold keeps a lowered floor in place, so that both sides of the fork stay readable.
@@ -26,11 +26,11 @@ type floorHold struct {
 	// target is the block for which the floor was lowered.
 	target *headertree.Node
 	// expiryHeight is the height of the oldest view above which the replaced chain is no longer needed.
-	expiryHeight external.Height
+	expiryHeight bitcoin.Height
 }
 
 // isNeeded also holds while target can still replace executedPin.
-func (h *floorHold) isNeeded(executedPin *headertree.Node, oldestViewHeight external.Height) bool {
+func (h *floorHold) isNeeded(executedPin *headertree.Node, oldestViewHeight bitcoin.Height) bool {
 	return oldestViewHeight <= h.expiryHeight || h.target.HasMoreWork(executedPin) && !h.target.Contains(executedPin)
 }
 
@@ -42,17 +42,17 @@ func (c catalog) getUndoLog() *undoLog {
 }
 
 // SetMinUndoHeight lets the next flush delete the undo files that only a fork below height needs.
-func (x *Index) SetMinUndoHeight(height external.Height) { x.minUndoHeight.Store(uint32(height)) }
+func (x *Index) SetMinUndoHeight(height bitcoin.Height) { x.minUndoHeight.Store(uint32(height)) }
 
 // advanceFloors returns previous with the floors that executedPin permits. It starts the undo log
 // before a compaction can delete a version that a fork at Config.MinUndoHeight needs.
-func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, oldestViewHeight external.Height) catalog {
+func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, oldestViewHeight bitcoin.Height) catalog {
 	next := previous.editGenerations(func(edited *generation) {
 		if edited.hold != nil && !edited.hold.isNeeded(executedPin, oldestViewHeight) {
 			edited.hold = nil
 		}
 	})
-	if depth := external.Height(x.config.SpentWindow) + x.limits.viewMargin; oldestViewHeight > depth {
+	if depth := bitcoin.Height(x.config.SpentWindow) + x.limits.viewMargin; oldestViewHeight > depth {
 		next = next.raiseFloors(executedPin.Ancestor(oldestViewHeight - depth))
 	}
 	return next.editGenerations(func(edited *generation) {
@@ -60,7 +60,7 @@ func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, ol
 			edited.undo = nil
 			return
 		}
-		minHeight, window := max(*x.config.MinUndoHeight, external.Height(x.minUndoHeight.Load())), external.Height(x.config.SpentWindow)
+		minHeight, window := max(*x.config.MinUndoHeight, bitcoin.Height(x.minUndoHeight.Load())), bitcoin.Height(x.config.SpentWindow)
 		switch isNeeded := !isWindowRetained(edited.floor.Height(), minHeight, x.config.SpentWindow); {
 		case !isNeeded && edited.hold == nil:
 			edited.undo = nil
@@ -162,7 +162,7 @@ func (x *Index) commitCatalog(next catalog) error {
 
 // restoreVersions writes the versions that were deleted above floorHeight to the base again. It reads the newest
 // file first, so a version never returns before the one that supersedes it, and current is valid after every write.
-func (x *Index) restoreVersions(ctx context.Context, current catalog, floorHeight external.Height) error {
+func (x *Index) restoreVersions(ctx context.Context, current catalog, floorHeight bitcoin.Height) error {
 	var batch []recordstore.Version
 	for count := current.getUndoLog().FileCount; count > 0; count-- {
 		if ctx.Err() != nil {

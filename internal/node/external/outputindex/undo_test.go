@@ -11,19 +11,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
-func (h *harness) enableUndoLog(minHeight external.Height) {
+func (h *harness) enableUndoLog(minHeight bitcoin.Height) {
 	h.config.MinUndoHeight = &minHeight
 	h.openIndex(h.fileSystem)
 }
 
 // lowerFloor returns the height above which the chain of target must then be connected.
-func (h *harness) lowerFloor(target *externaltest.Block) external.Height {
+func (h *harness) lowerFloor(target *bitcointest.Block) bitcoin.Height {
 	require.NoError(h.t, h.index.LowerFloor(context.Background(), h.getNode(target)))
 	return h.index.FindConnectedAncestor(h.getNode(target)).Height()
 }
@@ -38,7 +38,7 @@ func TestRepeatedDeepReorgsGiveSameAnswers(t *testing.T) {
 		h.limits.restoreBatchVersions = rapid.SampledFrom([]int{1000, 20}).Draw(t, "restoreBatchVersions")
 		h.enableUndoLog(0)
 		first := h.chain.MineBlock(h.chain.Genesis)
-		machine := &indexMachine{harness: h, blocks: []*externaltest.Block{first}, executedPin: first}
+		machine := &indexMachine{harness: h, blocks: []*bitcointest.Block{first}, executedPin: first}
 		pool := slices.Clone(first.Transactions)
 		for round := range 3 {
 			tip := rapid.SampledFrom(machine.blocks).Draw(t, "fork")
@@ -67,7 +67,7 @@ func TestRepeatedDeepReorgsGiveSameAnswers(t *testing.T) {
 }
 
 // newDeepReorg returns the executed tip of a chain, and the tip of a longer one that forks at height 15, below the floor.
-func (h *harness) newDeepReorg() (oldTip, newTip *externaltest.Block) {
+func (h *harness) newDeepReorg() (oldTip, newTip *bitcointest.Block) {
 	fork := h.minePayments(h.chain.Genesis, 15)
 	oldTip, newTip = h.minePayments(fork, 30), h.chain.MineEmptyBlocks(fork, 31)
 	h.connectChain(h.minePayments(fork, 6), Validate) // The chain of oldTip then spends the outputs of another branch.
@@ -121,7 +121,7 @@ func TestTrimmedUndoLogStaysBoundedAndServesItsLowestFork(t *testing.T) {
 func TestCrashAtAnyWriteKeepsTheUndoLogComplete(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	h.limits.viewMargin = external.Height(h.limits.maxUnflushedBlocks)
+	h.limits.viewMargin = bitcoin.Height(h.limits.maxUnflushedBlocks)
 	h.limits.shardCount, h.limits.restoreBatchVersions = 1, 1000
 	h.enableUndoLog(0)
 	oldTip, newTip := h.newDeepReorg()

@@ -5,10 +5,10 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -72,7 +72,7 @@ func (b *PreparedBlock) sumInputs(transaction *rawblock.Transaction, records []*
 		if record == nil {
 			return 0, errkind.Invalidf("transaction %s spends %s, which is missing or already spent", transaction.Txid, outpoint)
 		}
-		if age := height - record.Height; record.Coinbase && age < external.Height(params.CoinbaseMaturity) {
+		if age := height - record.Height; record.Coinbase && age < bitcoin.Height(params.CoinbaseMaturity) {
 			return 0, errkind.Invalidf("transaction %s spends coinbase output %s after %d blocks, before its maturity of %d",
 				transaction.Txid, outpoint, age, params.CoinbaseMaturity)
 		}
@@ -93,14 +93,14 @@ func needsBIP30Lookups(node *headertree.Node, params *chaincfg.Params) bool {
 		return false
 	}
 	// The coinbases before the activation are known to be harmless only on the chain of BIP0034Hash.
-	activation := node.Parent().Ancestor(external.Height(params.BIP0034Height))
+	activation := node.Parent().Ancestor(bitcoin.Height(params.BIP0034Height))
 	return activation == nil || params.BIP0034Hash == nil || activation.Hash() != *params.BIP0034Hash ||
 		node.Height() >= bip30ResumeHeight
 }
 
 // checkBIP30 checks that none of created replaces an unspent output.
 func checkBIP30(parent *reader, created []recordstore.Record) error {
-	ids := make([]external.OutputID, len(created))
+	ids := make([]bitcoin.OutputID, len(created))
 	for index := range created {
 		ids[index] = created[index].ID
 	}

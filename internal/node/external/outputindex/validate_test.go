@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -24,11 +24,11 @@ func TestInvalidBlockIsRejectedUnlessCertified(t *testing.T) {
 	withRepeatedInput := newSpend(stored, 1, 1500)
 	withRepeatedInput.AddTxIn(withRepeatedInput.TxIn[0])
 	withOverflow := newSpend(stored, 1, 2)
-	withOverflow.TxOut = append(withOverflow.TxOut, externaltest.NewOutput(math.MaxInt64), externaltest.NewOutput(math.MaxInt64))
-	mineBlock := func(transactions ...*wire.MsgTx) *externaltest.Block {
+	withOverflow.TxOut = append(withOverflow.TxOut, bitcointest.NewOutput(math.MaxInt64), bitcointest.NewOutput(math.MaxInt64))
+	mineBlock := func(transactions ...*wire.MsgTx) *bitcointest.Block {
 		return h.chain.MineBlock(parent, transactions...)
 	}
-	mineWithFeeClaim := func(fee int64) *externaltest.Block {
+	mineWithFeeClaim := func(fee int64) *bitcointest.Block {
 		return h.chain.MineCustomBlock(parent, func(block *wire.MsgBlock) {
 			block.Transactions[0].TxOut[0].Value += fee
 			block.Transactions = append(block.Transactions, spend)
@@ -38,7 +38,7 @@ func TestInvalidBlockIsRejectedUnlessCertified(t *testing.T) {
 
 	for _, test := range []struct {
 		name    string
-		block   *externaltest.Block
+		block   *bitcointest.Block
 		message string
 	}{
 		{"missing transaction", mineBlock(newSpend(spend, 0, 1)), "missing or already spent"},
@@ -71,7 +71,7 @@ func TestInvalidBlockIsRejectedUnlessCertified(t *testing.T) {
 	h.requireAnswers(parent)
 }
 
-func (h *harness) mineWithCoinbase(parent *externaltest.Block, coinbase *wire.MsgTx) *externaltest.Block {
+func (h *harness) mineWithCoinbase(parent *bitcointest.Block, coinbase *wire.MsgTx) *bitcointest.Block {
 	return h.chain.MineCustomBlock(parent, func(block *wire.MsgBlock) { block.Transactions[0] = coinbase })
 }
 

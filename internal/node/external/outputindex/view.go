@@ -4,15 +4,15 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
 // maxIDsPerRead keeps the buffers of a large batch in the L2 cache.
 const maxIDsPerRead = 512
 
-// view implements external.View. It applies the spent window to the records of reader.
+// view implements bitcoin.View. It applies the spent window to the records of reader.
 type view struct {
 	reader  *reader
 	cache   *unspentCache
@@ -23,22 +23,22 @@ type view struct {
 	filler *cacheFiller
 }
 
-func (v *view) Pin() external.BlockRef { return v.window.pin }
+func (v *view) Pin() bitcoin.BlockRef { return v.window.pin }
 
-func (v *view) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
-	var outputs [1]external.Output
+func (v *view) GetOutput(outpoint wire.OutPoint) (bitcoin.Output, error) {
+	var outputs [1]bitcoin.Output
 	err := v.GetOutputs([]wire.OutPoint{outpoint}, outputs[:])
 	return outputs[0], err
 }
 
-func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) error {
+func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []bitcoin.Output) error {
 	query := v.reader.acquireLookup()
 	defer query.release()
 	for start := 0; start < len(outpoints); start += maxIDsPerRead {
 		chunk := outpoints[start:min(start+maxIDsPerRead, len(outpoints))]
 		query.outpointIDs = query.outpointIDs[:0]
 		for _, outpoint := range chunk {
-			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(outpoint))
+			query.outpointIDs = append(query.outpointIDs, bitcoin.NewOutputID(outpoint))
 		}
 		probes, err := query.readThroughCache(v, query.outpointIDs)
 		if err != nil {
@@ -49,14 +49,14 @@ func (v *view) GetOutputs(outpoints []wire.OutPoint, outputs []external.Output) 
 			if record := probes[index].record; record.TxidSuffix == getTxidSuffix(&chunk[index].Hash) {
 				v.convertRecord(record, &outputs[start+index])
 			} else {
-				outputs[start+index] = external.Output{}
+				outputs[start+index] = bitcoin.Output{}
 			}
 		}
 	}
 	return nil
 }
 
-func (v *view) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
+func (v *view) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Output) error {
 	query := v.reader.acquireLookup()
 	defer query.release()
 	for start := 0; start < len(ids); start += maxIDsPerRead {
@@ -85,7 +85,7 @@ func (v *view) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) er
 		chunk := txids[start:min(start+maxIDsPerRead, len(txids))]
 		query.outpointIDs = query.outpointIDs[:0]
 		for _, txid := range chunk {
-			query.outpointIDs = append(query.outpointIDs, external.NewOutputID(wire.OutPoint{Hash: txid, Index: summaryVout}))
+			query.outpointIDs = append(query.outpointIDs, bitcoin.NewOutputID(wire.OutPoint{Hash: txid, Index: summaryVout}))
 		}
 		// A summary is adjacent to the outputs of its transaction, so this batch also prefetches them.
 		summaries, err := query.readRecords(query.outpointIDs)
@@ -97,7 +97,7 @@ func (v *view) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) er
 			if err != nil {
 				return err
 			}
-			if record.TxidSuffix == getTxidSuffix(&chunk[index]) && v.window.getStatus(record) != external.StatusAbsent {
+			if record.TxidSuffix == getTxidSuffix(&chunk[index]) && v.window.getStatus(record) != bitcoin.StatusAbsent {
 				counts[start+index] = v.window.pin.CountConfirmations(record.Height)
 			}
 		}
@@ -105,7 +105,7 @@ func (v *view) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) er
 	return nil
 }
 
-func (v *view) GetHeader(height external.Height) (wire.BlockHeader, bool) {
+func (v *view) GetHeader(height bitcoin.Height) (wire.BlockHeader, bool) {
 	node := v.pin.Ancestor(height)
 	if node == nil {
 		return wire.BlockHeader{}, false
@@ -127,31 +127,31 @@ func (v *view) Release() {
 
 // spentWindow is the blockCount blocks up to pin.
 type spentWindow struct {
-	pin        external.BlockRef
+	pin        bitcoin.BlockRef
 	blockCount uint32
 }
 
-func (w *spentWindow) getStatus(record *recordstore.Record) external.Status {
+func (w *spentWindow) getStatus(record *recordstore.Record) bitcoin.Status {
 	switch {
 	case isSpendable(record):
-		return external.StatusUnspent
+		return bitcoin.StatusUnspent
 	case record.Unspendable && w.containsHeight(record.Height):
-		return external.StatusUnspendable
+		return bitcoin.StatusUnspendable
 	case record.SpentHeight > 0 && w.containsHeight(record.SpentHeight):
-		return external.StatusRecentlySpent
+		return bitcoin.StatusRecentlySpent
 	default:
-		return external.StatusAbsent
+		return bitcoin.StatusAbsent
 	}
 }
 
-func (w *spentWindow) containsHeight(height external.Height) bool {
+func (w *spentWindow) containsHeight(height bitcoin.Height) bool {
 	return uint32(w.pin.Height-height) < w.blockCount
 }
 
 // convertRecord stores the answer for record in output.
-func (v *view) convertRecord(record *recordstore.Record, output *external.Output) {
-	if output.Status = v.window.getStatus(record); output.Status == external.StatusAbsent || isSummary(record) {
-		*output = external.Output{}
+func (v *view) convertRecord(record *recordstore.Record, output *bitcoin.Output) {
+	if output.Status = v.window.getStatus(record); output.Status == bitcoin.StatusAbsent || isSummary(record) {
+		*output = bitcoin.Output{}
 		return
 	}
 	output.ID = record.ID

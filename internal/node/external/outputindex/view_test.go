@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/externaltest"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -20,11 +20,11 @@ func TestOutputCreatedAndSpentInOneBlockIsRecentlySpentForTheWindow(t *testing.T
 	tip := h.minePayments(block, testSpentWindow)
 	h.connectChain(tip, Validate)
 
-	outpoint := externaltest.GetOutpoint(block.Transactions[1], 0)
+	outpoint := bitcointest.GetOutpoint(block.Transactions[1], 0)
 	output := h.getOutput(block, outpoint)
-	require.Equal(t, external.StatusRecentlySpent, output.Status)
+	require.Equal(t, bitcoin.StatusRecentlySpent, output.Status)
 	require.Equal(t, block.Ref.Height, output.SpentHeight)
-	require.Equal(t, external.StatusRecentlySpent, h.getOutput(tip.Parent, outpoint).Status)
+	require.Equal(t, bitcoin.StatusRecentlySpent, h.getOutput(tip.Parent, outpoint).Status)
 	require.Zero(t, h.getOutput(tip, outpoint))
 }
 
@@ -41,11 +41,11 @@ func TestOnlyOpReturnAndOversizedScriptsAreUnspendable(t *testing.T) {
 	h.connectChain(tip, Validate)
 
 	for vout := range payment.TxOut {
-		inWindow, afterWindow := external.StatusUnspent, external.StatusUnspent
+		inWindow, afterWindow := bitcoin.StatusUnspent, bitcoin.StatusUnspent
 		if vout < 2 {
-			inWindow, afterWindow = external.StatusUnspendable, external.StatusAbsent
+			inWindow, afterWindow = bitcoin.StatusUnspendable, bitcoin.StatusAbsent
 		}
-		outpoint := externaltest.GetOutpoint(payment, vout)
+		outpoint := bitcointest.GetOutpoint(payment, vout)
 		require.Equal(t, inWindow, h.getOutput(tip.Parent, outpoint).Status, "vout %d", vout)
 		require.Equal(t, afterWindow, h.getOutput(tip, outpoint).Status, "vout %d", vout)
 	}
@@ -58,7 +58,7 @@ func TestTransactionIsFoundWhileAnyOutputIsVisible(t *testing.T) {
 		h.limits.retainedBlocks, h.limits.minFlushBlocks, h.limits.maxUnflushedBlocks = retainedBlocks, 1, retainedBlocks+1
 		h.openIndex(h.fileSystem)
 		parent := h.minePayments(h.chain.Genesis, 2)
-		payment := h.chain.NewPayment(parent, slices.Repeat([]*wire.TxOut{externaltest.NewOutput(1)}, 3*minLookupsPerWorker)...)
+		payment := h.chain.NewPayment(parent, slices.Repeat([]*wire.TxOut{bitcointest.NewOutput(1)}, 3*minLookupsPerWorker)...)
 		txid := payment.TxHash()
 		var outpoints []wire.OutPoint
 		for vout := range payment.TxOut {
@@ -66,12 +66,12 @@ func TestTransactionIsFoundWhileAnyOutputIsVisible(t *testing.T) {
 		}
 		tip := h.chain.MineBlock(parent, payment)
 		for inputs := range slices.Chunk(outpoints, len(outpoints)-1) {
-			tip = h.chain.MineBlock(tip, externaltest.NewTransaction(inputs, externaltest.NewOutput(int64(len(inputs)))))
+			tip = h.chain.MineBlock(tip, bitcointest.NewTransaction(inputs, bitcointest.NewOutput(int64(len(inputs)))))
 		}
 		tip = h.chain.MineEmptyBlocks(tip, testSpentWindow)
 		h.connectChain(tip, Validate)
 
-		for pin, expected := range map[*externaltest.Block]uint32{parent: 0, tip.Parent: testSpentWindow + 2, tip: 0} {
+		for pin, expected := range map[*bitcointest.Block]uint32{parent: 0, tip.Parent: testSpentWindow + 2, tip: 0} {
 			confirmations, err := h.getView(pin).GetConfirmations(txid)
 			require.NoError(t, err)
 			require.Equal(t, expected, confirmations, "pin %s", pin.Ref)
@@ -102,7 +102,7 @@ func TestConfirmationsOfALargeTransactionDoNotScanItsOutputs(t *testing.T) {
 	counter := &countingSnapshot{Snapshot: base.Snapshot}
 	base.Snapshot = counter
 
-	for pin, expected := range map[*externaltest.Block]uint32{parent: 0, tip.Parent: testSpentWindow, tip: 0} {
+	for pin, expected := range map[*bitcointest.Block]uint32{parent: 0, tip.Parent: testSpentWindow, tip: 0} {
 		counter.visitedCount = 0
 		confirmations, err := h.getView(pin).GetConfirmations(payment.TxHash())
 		require.NoError(t, err)
@@ -121,12 +121,12 @@ func TestTxidThatDiffersInItsLastByteIsNotFound(t *testing.T) {
 	h.connectChain(tip, Validate)
 
 	// The first block is in the base, and the second is a delta.
-	for _, block := range []*externaltest.Block{tip.Ancestor(3), tip} {
-		word := external.ToDisplayOrder(block.Transactions[1].TxHash())
+	for _, block := range []*bitcointest.Block{tip.Ancestor(3), tip} {
+		word := bitcoin.ToDisplayOrder(block.Transactions[1].TxHash())
 		word[31] ^= 1
-		answers, err := queryOutpoints(h.getView(tip), []wire.OutPoint{{Hash: external.FromDisplayOrder(word), Index: 1}})
+		answers, err := queryOutpoints(h.getView(tip), []wire.OutPoint{{Hash: bitcoin.FromDisplayOrder(word), Index: 1}})
 		require.NoError(t, err)
-		require.Equal(t, external.StatusUnspent, answers[0].byID.Status, "the output id is unchanged")
+		require.Equal(t, bitcoin.StatusUnspent, answers[0].byID.Status, "the output id is unchanged")
 		require.Zero(t, answers[0].byOutpoint)
 		require.Zero(t, answers[0].confirmations)
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // The layout of an anchor script. That of an epoch's last block has the change hash before the bitmap.
@@ -73,11 +73,11 @@ func (c *checker) checkAnchor(ctx context.Context, block *localBlock, anchor anc
 	}
 	// The source does not serve the genesis block, which holds no anchor.
 	container := block.pin.GetAncestor(max(1, anchor.externalHeight))
-	body, err := c.source.GetBlock(ctx, external.FromDisplayOrder(container.Hash))
+	body, err := c.source.GetBlock(ctx, bitcoin.FromDisplayOrder(container.Hash))
 	if err != nil {
 		return err
 	}
-	txid, vout := external.FromDisplayOrder(anchor.outpoint.Txid), int(anchor.outpoint.Vout)
+	txid, vout := bitcoin.FromDisplayOrder(anchor.outpoint.Txid), int(anchor.outpoint.Vout)
 	for _, transaction := range body.Transactions {
 		if vout < len(transaction.TxOut) && c.isAnchorScript(transaction.TxOut[vout].PkScript, anchor) && transaction.TxHash() == txid {
 			return nil

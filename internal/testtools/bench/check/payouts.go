@@ -9,7 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -95,7 +95,7 @@ func (c *payoutChecker) followBranch(ctx context.Context, tip *chainmodel.Block)
 	if err := c.followBranch(ctx, tip.Parent); err != nil {
 		return err
 	}
-	body, err := c.source.GetBlock(ctx, external.FromDisplayOrder(tip.Hash))
+	body, err := c.source.GetBlock(ctx, bitcoin.FromDisplayOrder(tip.Hash))
 	if err != nil {
 		return err
 	}
@@ -110,9 +110,9 @@ func (c *payoutChecker) followBranch(ctx context.Context, tip *chainmodel.Block)
 }
 
 func (c *payoutChecker) applyTransaction(transaction *wire.MsgTx, branch *externalBranch) {
-	txid := common.Hash(external.ToDisplayOrder(transaction.TxHash()))
+	txid := common.Hash(bitcoin.ToDisplayOrder(transaction.TxHash()))
 	for _, input := range transaction.TxIn {
-		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: external.ToDisplayOrder(input.PreviousOutPoint.Hash), Vout: input.PreviousOutPoint.Index})
+		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(input.PreviousOutPoint.Hash), Vout: input.PreviousOutPoint.Index})
 		if owner, isCredited := c.model.GetOwner(id); isCredited {
 			if branch.spent = append(branch.spent, id); !c.isInjected[txid] {
 				c.checkPayment(transaction, id, owner)

@@ -16,14 +16,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 // shardAccountCount is the number of accounts in one unit of parallel work.
@@ -90,7 +90,7 @@ func (d *Dataset) writeEmptyGeneses(genesis protocol.Genesis, history *powsim.Hi
 	if err := configfile.WriteJSON(d.GetEmptyGenesisPath(), &genesis, 0o644); err != nil || d.Config.AbsenceBlockCount == 0 {
 		return err
 	}
-	genesis.External.SetPin(history.BlockAt(d.GenesisPinHeight - external.Height(d.Config.AbsenceBlockCount)))
+	genesis.External.SetPin(history.BlockAt(d.GenesisPinHeight - bitcoin.Height(d.Config.AbsenceBlockCount)))
 	return configfile.WriteJSON(d.GetAbsenceGenesisPath(), &genesis, 0o644)
 }
 

@@ -23,13 +23,13 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (
@@ -92,8 +92,8 @@ type Dataset struct {
 	// Claimable deposits are confirmed, but not credited.
 	Claimable []Deposit
 
-	HistoryTip         external.BlockRef
-	GenesisPinHeight   external.Height
+	HistoryTip         bitcoin.BlockRef
+	GenesisPinHeight   bitcoin.Height
 	UnspentOutputCount int
 	// UnspentSample and SpentSample are uniform samples of the unspent outputs at the history's tip, and of those
 	// that its last sampleWindowBlocks blocks spend. The former includes unspendable outputs.

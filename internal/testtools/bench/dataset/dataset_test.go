@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario/scenariotest"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // smallScenario has positions in two shards.

@@ -17,8 +17,8 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -35,7 +35,7 @@ var (
 
 // writeGenesisAccounts runs the real contracts to obtain their storage, and sets genesis.AccountFile.
 // Each shard of accounts runs on its own copy of the deployed contracts.
-func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Genesis, deployment []lend.Call, view external.View) error {
+func (d *Dataset) writeGenesisAccounts(ctx context.Context, genesis *protocol.Genesis, deployment []lend.Call, view bitcoin.View) error {
 	deployed, err := state.New(types.EmptyRootHash, state.NewDatabaseForTesting())
 	if err != nil {
 		return err
@@ -122,7 +122,7 @@ func (d *Dataset) setUpAccounts(machine *machine, firstIndex, endIndex int) {
 
 // PackClaim returns the input of the call that claims deposit.
 func (d *Dataset) PackClaim(deposit Deposit) []byte {
-	return lendBinding.PackClaimDeposit(d.Addresses[deposit.AccountIndex], 0, external.ToDisplayOrder(deposit.Outpoint.Hash), deposit.Outpoint.Index)
+	return lendBinding.PackClaimDeposit(d.Addresses[deposit.AccountIndex], 0, bitcoin.ToDisplayOrder(deposit.Outpoint.Hash), deposit.Outpoint.Index)
 }
 
 // mergedStorage combines the writes of all shards. Two shards share only slots that the deployment

@@ -13,13 +13,13 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 // slotID names a storage word of a contract.
@@ -47,7 +47,7 @@ type machine struct {
 	err error
 }
 
-func newMachine(genesis *protocol.Genesis, stateDB *state.StateDB, view external.View) *machine {
+func newMachine(genesis *protocol.Genesis, stateDB *state.StateDB, view bitcoin.View) *machine {
 	seconds := uint64(genesisTime.Unix())
 	recorder := recordingState{stateDB, make(map[slotID]common.Hash)}
 	evm := vm.NewEVM(vm.BlockContext{
@@ -78,42 +78,42 @@ func (m *machine) runCall(sender common.Address, call lend.Call) {
 // paymentView answers the output queries of claims and loans, for the payments of a history.
 type paymentView struct {
 	// View is nil: the calls that build the loan book make no other query.
-	external.View
-	pin       external.BlockRef
+	bitcoin.View
+	pin       bitcoin.BlockRef
 	payments  []wire.TxOut
 	locations []powsim.PaymentOutpoint
-	indexByID map[external.OutputID]int
+	indexByID map[bitcoin.OutputID]int
 }
 
-func newPaymentView(pin external.BlockRef, payments []wire.TxOut, history *powsim.History) *paymentView {
-	view := &paymentView{pin: pin, payments: payments, locations: history.PaymentOutpoints, indexByID: make(map[external.OutputID]int, len(payments))}
+func newPaymentView(pin bitcoin.BlockRef, payments []wire.TxOut, history *powsim.History) *paymentView {
+	view := &paymentView{pin: pin, payments: payments, locations: history.PaymentOutpoints, indexByID: make(map[bitcoin.OutputID]int, len(payments))}
 	for index := range payments {
-		view.indexByID[external.NewOutputID(view.locations[index].Outpoint)] = index
+		view.indexByID[bitcoin.NewOutputID(view.locations[index].Outpoint)] = index
 	}
 	return view
 }
 
-func (v *paymentView) Pin() external.BlockRef { return v.pin }
+func (v *paymentView) Pin() bitcoin.BlockRef { return v.pin }
 
-func (v *paymentView) GetOutput(outpoint wire.OutPoint) (external.Output, error) {
-	return v.findOutput(external.NewOutputID(outpoint)), nil
+func (v *paymentView) GetOutput(outpoint wire.OutPoint) (bitcoin.Output, error) {
+	return v.findOutput(bitcoin.NewOutputID(outpoint)), nil
 }
 
-func (v *paymentView) GetOutputsByID(ids []external.OutputID, outputs []external.Output) error {
+func (v *paymentView) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Output) error {
 	for index, id := range ids {
 		outputs[index] = v.findOutput(id)
 	}
 	return nil
 }
 
-func (v *paymentView) findOutput(id external.OutputID) external.Output {
+func (v *paymentView) findOutput(id bitcoin.OutputID) bitcoin.Output {
 	index, exists := v.indexByID[id]
 	if !exists {
-		return external.Output{}
+		return bitcoin.Output{}
 	}
 	payment, height := v.payments[index], v.locations[index].Height
-	return external.Output{
-		ID: id, Status: external.StatusUnspent, Value: uint64(payment.Value), ScriptHash: sha256.Sum256(payment.PkScript),
+	return bitcoin.Output{
+		ID: id, Status: bitcoin.StatusUnspent, Value: uint64(payment.Value), ScriptHash: sha256.Sum256(payment.PkScript),
 		Height: height, Confirmations: v.pin.CountConfirmations(height),
 	}
 }

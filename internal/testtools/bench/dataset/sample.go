@@ -11,11 +11,11 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
-	"github.com/pinchain/pinchain/internal/node/external/rawblock"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/mining"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
 )
 
 const (
@@ -59,7 +59,7 @@ func (d *Dataset) sampleOutputs(ctx context.Context, history *powsim.History) er
 	for start, end := 0, (blockCount-1)%sampleWindowBlocks+1; start < blockCount; start, end = end, end+sampleWindowBlocks {
 		createdByBlock, spentByBlock := make([][]wire.OutPoint, end-start), make([][]wire.OutPoint, end-start)
 		if err := concurrency.RunParallel(ctx, end-start, runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
-			block, err := parseHistoryBlock(blocks, history.BlockAt(external.Height(start+index+1)).Hash)
+			block, err := parseHistoryBlock(blocks, history.BlockAt(bitcoin.Height(start+index+1)).Hash)
 			if err == nil {
 				createdByBlock[index], spentByBlock[index] = sampleBlock(block, stride)
 			}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 )
 
 // WatchlistLength is the number of outputs that an account watches.
@@ -24,7 +24,7 @@ func (d *Dataset) ListWatchedOutputs(index int) (outpoints []pinapi.Outpoint) {
 	random := rand.New(rand.NewPCG(d.Config.Seed, uint64(index)))
 	for range WatchlistLength {
 		outpoint := d.UnspentSample.Get(random.IntN(d.UnspentSample.Len()))
-		outpoints = append(outpoints, pinapi.Outpoint{Txid: common.Hash(external.ToDisplayOrder(outpoint.Hash)), Vout: outpoint.Index})
+		outpoints = append(outpoints, pinapi.Outpoint{Txid: common.Hash(bitcoin.ToDisplayOrder(outpoint.Hash)), Vout: outpoint.Index})
 	}
 	return outpoints
 }

@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 // withhold hides new blocks from every observer, and announces them together at the end. It mines

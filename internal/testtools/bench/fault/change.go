@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (

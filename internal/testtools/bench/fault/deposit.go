@@ -13,12 +13,12 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/ledger"
 )
 
 // maxSpentDeposits outputs fit in one pin_getOutputs request.
@@ -52,13 +52,13 @@ func (a *spendDeposits) applyOnCoordinator(ctx context.Context, run *faultRun) e
 		if err != nil {
 			return err
 		}
-		run.Record.Write(&record.InjectedSpend{Txid: external.ToDisplayOrder(transaction.TxHash())})
+		run.Record.Write(&record.InjectedSpend{Txid: bitcoin.ToDisplayOrder(transaction.TxHash())})
 		if err := run.Simulator.SubmitTransaction(ctx, transaction); run.Custodian != nil && errors.Is(err, errkind.ErrInvalid) {
 			continue // The deposit has been paid out.
 		} else if err != nil {
 			return err
 		}
-		outpoints = append(outpoints, pinapi.Outpoint{Txid: external.ToDisplayOrder(deposit.Outpoint.Hash), Vout: deposit.Outpoint.Index})
+		outpoints = append(outpoints, pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(deposit.Outpoint.Hash), Vout: deposit.Outpoint.Index})
 	}
 	return run.queryNetwork(ctx, func(ctx context.Context, node *client.Client, _ pinapi.NodeStatus) error {
 		answer, err := node.GetOutputs(ctx, outpoints, pinapi.AtLatest())

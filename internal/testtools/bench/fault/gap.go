@@ -7,7 +7,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
@@ -33,7 +33,7 @@ func (a *gap) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 
 func (a *gap) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	batchCount := min(a.BlockCount, int(run.Duration.Duration/gapBatchInterval))
-	var pinHeight external.Height
+	var pinHeight bitcoin.Height
 	interval := run.Duration.Duration / time.Duration(batchCount)
 	for batch, endBatch := 0, 0; batch < batchCount; batch = endBatch {
 		run.clock.WaitUntil(ctx, run.At.Duration+interval*time.Duration(batch))
@@ -49,7 +49,7 @@ func (a *gap) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 			continue
 		}
 		if err := run.queryNetwork(ctx, func(_ context.Context, _ *client.Client, status pinapi.NodeStatus) error {
-			if pinHeight = external.Height(status.Pin.Height); tip.Height > pinHeight+maxUnpinnedGapBlocks {
+			if pinHeight = bitcoin.Height(status.Pin.Height); tip.Height > pinHeight+maxUnpinnedGapBlocks {
 				return fmt.Errorf("the pin is at height %d, and the tip at %d", pinHeight, tip.Height)
 			}
 			return nil

@@ -11,14 +11,14 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault/linkproxy"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/bench/load"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 // Config describes one host of a run.

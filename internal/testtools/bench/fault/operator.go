@@ -16,13 +16,13 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/setup"
+	"github.com/pinchain/pinchain/internal/operator/setup"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (

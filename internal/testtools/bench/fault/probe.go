@@ -11,7 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
@@ -106,7 +106,7 @@ func (r *faultRun) queryNetwork(ctx context.Context, query func(context.Context,
 
 // isDescendant reports whether block is ancestor or one of its descendants. The error wraps
 // errkind.ErrUnavailable if the simulator does not store block.
-func (i *Injector) isDescendant(ctx context.Context, block pinapi.ExternalBlock, ancestor external.BlockRef) (bool, error) {
-	headers, err := i.Simulator.GetHeaders(ctx, external.FromDisplayOrder(block.Hash), ancestor.Height)
+func (i *Injector) isDescendant(ctx context.Context, block pinapi.ExternalBlock, ancestor bitcoin.BlockRef) (bool, error) {
+	headers, err := i.Simulator.GetHeaders(ctx, bitcoin.FromDisplayOrder(block.Hash), ancestor.Height)
 	return len(headers) > 0 && headers[0].BlockHash() == ancestor.Hash, err
 }

@@ -14,13 +14,13 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/ledger"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/ledger"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/mining"
 )
 
 const (
@@ -121,7 +121,7 @@ func (r *faultRun) completeReorg(ctx context.Context, result powsim.ReorgResult,
 		return err
 	}
 	return r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, status pinapi.NodeStatus) error {
-		if status.Pin.Height <= uint32(result.ForkPoint.Height) || orphaned.blockHashes[external.FromDisplayOrder(status.Pin.Hash)] {
+		if status.Pin.Height <= uint32(result.ForkPoint.Height) || orphaned.blockHashes[bitcoin.FromDisplayOrder(status.Pin.Hash)] {
 			return fmt.Errorf("the pin at height %d is not on the branch of %s", status.Pin.Height, result.NewTip)
 		}
 		after, err := countEvents(ctx, node)

@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // minDuration leaves time to observe a fault before its repair.

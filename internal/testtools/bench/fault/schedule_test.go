@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 

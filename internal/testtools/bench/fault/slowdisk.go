@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/bench/fault/syncdelay"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // slowDisk delays every sync of a validator. It excuses nothing, and is no processAction, so that a restart may overlap it.

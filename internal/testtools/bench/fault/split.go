@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // split gives each group of observers its own branch. The first group, with every validator that is
@@ -79,7 +79,7 @@ func findHighestProgress(statuses map[int]pinapi.NodeStatus) (certifiedHeight, p
 }
 
 // countBranches locates each observer tip in statuses on the branch of one of tips.
-func (a *split) countBranches(ctx context.Context, run *faultRun, tips []external.BlockRef, statuses map[int]pinapi.NodeStatus) error {
+func (a *split) countBranches(ctx context.Context, run *faultRun, tips []bitcoin.BlockRef, statuses map[int]pinapi.NodeStatus) error {
 	heldBranches := make(map[int]bool)
 	for index, status := range statuses {
 		groupIndex := a.groupIndexes[index]

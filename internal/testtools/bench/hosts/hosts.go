@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (

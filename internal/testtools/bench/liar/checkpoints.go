@@ -10,10 +10,10 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -87,7 +87,7 @@ func installFalseAnchors(l *liar, told *counter) {
 		})
 	}
 	findClaims := func(ctx context.Context, parts node.Parts) error {
-		var scanned external.BlockRef
+		var scanned bitcoin.BlockRef
 		return followValue(ctx, parts.Chain.Head(), func(head *execution.Block) {
 			if head.Payload.Pin.Hash != scanned.Hash {
 				scanned = head.Payload.Pin.BlockRef
@@ -99,8 +99,8 @@ func installFalseAnchors(l *liar, told *counter) {
 }
 
 // findUncertifiedAnchor searches the external block that has exactly the confirmation depth at pin.
-func findUncertifiedAnchor(parts node.Parts, pin external.BlockRef) *protocol.AnchorClaim {
-	header, depth := parts.Observer.Headers().Get(pin.Hash), external.Height(parts.Network.External.ConfirmationDepth)
+func findUncertifiedAnchor(parts node.Parts, pin bitcoin.BlockRef) *protocol.AnchorClaim {
+	header, depth := parts.Observer.Headers().Get(pin.Hash), bitcoin.Height(parts.Network.External.ConfirmationDepth)
 	if header == nil || pin.Height < depth {
 		return nil
 	}

@@ -11,12 +11,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 	"github.com/pinchain/pinchain/internal/testtools/bench/hostile"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 const (

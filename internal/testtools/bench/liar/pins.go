@@ -9,13 +9,13 @@ import (
 	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node"
-	"github.com/pinchain/pinchain/internal/node/external/headertree"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/powsim/mining"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/mining"
 )
 
 // maxRememberedAttestations bounds the set that keeps liars from echoing each other without end.

@@ -14,8 +14,8 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 )
 
@@ -94,10 +94,10 @@ func (r *request) buildCall() call {
 		return r.buildAudit()
 	case Liquidate:
 		deposit := r.plan.liquidatable[r.serial%len(r.plan.liquidatable)]
-		return callLend(lendBinding.PackLiquidate(external.NewOutputID(deposit.Outpoint), math.MaxBig256, r.buildPayeeScript()), recheckGas+payoutGas)
+		return callLend(lendBinding.PackLiquidate(bitcoin.NewOutputID(deposit.Outpoint), math.MaxBig256, r.buildPayeeScript()), recheckGas+payoutGas)
 	case Release:
 		deposit := r.plan.releasable[r.serial%len(r.plan.releasable)]
-		return callLend(lendBinding.PackRequestRelease(external.NewOutputID(deposit.Outpoint), r.buildPayeeScript()), recheckGas+payoutGas)
+		return callLend(lendBinding.PackRequestRelease(bitcoin.NewOutputID(deposit.Outpoint), r.buildPayeeScript()), recheckGas+payoutGas)
 	case Plain:
 		account := data.Addresses[r.stage.watchlists.selectIndex(r.random.Float64())]
 		return call{data.Watchlist, watchlistBinding.PackSumUnspentValue(account), baseGas + dataset.WatchlistLength*watchedOutputGas}
@@ -150,7 +150,7 @@ func (r *request) buildAudit() call {
 	outpoints := r.drawKeys(scaleCount(r.stage.auditCalldataCount * (1 - txidShare)))
 	var txids [][32]byte
 	for _, key := range r.drawKeys(scaleCount(r.stage.auditCalldataCount * txidShare)) {
-		txids = append(txids, external.ToDisplayOrder(key.Hash))
+		txids = append(txids, bitcoin.ToDisplayOrder(key.Hash))
 	}
 	gasLimit := baseGas + auditCalldataGas*uint64(len(outpoints)+len(txids))
 

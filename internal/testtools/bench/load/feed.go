@@ -10,9 +10,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 // FeedBlock is what generators need to know about an external block that was mined during the run.
 type FeedBlock struct {
-	Height external.Height
+	Height bitcoin.Height
 	// Created and Spent are samples.
 	Created, Spent []wire.OutPoint
 	// Deposits lists the faucet's deposits that no earlier FeedBlock holds.
@@ -128,7 +128,7 @@ func (p *feedProducer) publishBlocks(ctx context.Context) error {
 	return nil
 }
 
-func (p *feedProducer) summarizeBlock(block *wire.MsgBlock, height external.Height) FeedBlock {
+func (p *feedProducer) summarizeBlock(block *wire.MsgBlock, height bitcoin.Height) FeedBlock {
 	created, spent := dataset.ListOutpoints(block)
 	summary := FeedBlock{Height: height, Created: p.drawSample(created), Spent: p.drawSample(spent)}
 	for _, outpoint := range created {

@@ -23,7 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -226,7 +226,7 @@ func (g *generator) pollNode(ctx context.Context, regionIndex int, node *client.
 		return err
 	}
 	g.regions[regionIndex].markServing()
-	g.supply.updatePin(external.Height(status.Pin.Height))
+	g.supply.updatePin(bitcoin.Height(status.Pin.Height))
 	g.certifiedHeight.Store(status.CertifiedHeight)
 	suggestion, err := FetchSuggestion(ctx, node)
 	if err == nil {

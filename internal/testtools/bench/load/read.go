@@ -12,7 +12,7 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts/queryprobe"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
@@ -98,14 +98,14 @@ func readKeys(ctx context.Context, r *request, connection *client.Client, read *
 	keys := r.drawKeys(r.stage.Reads.KeyCount)
 	if r.random.Float64() < r.stage.Queries.ConfirmationShare {
 		for _, key := range keys {
-			read.Txids = append(read.Txids, external.ToDisplayOrder(key.Hash))
+			read.Txids = append(read.Txids, bitcoin.ToDisplayOrder(key.Hash))
 		}
 		answer, err := connection.GetConfirmations(ctx, read.Txids, pinapi.AtLatest())
 		read.LocalHeight, read.PinHash, read.Confirmations = answer.LocalHeight, answer.Pin.Hash, answer.Confirmations
 		return err
 	}
 	for _, key := range keys {
-		read.Outpoints = append(read.Outpoints, pinapi.Outpoint{Txid: external.ToDisplayOrder(key.Hash), Vout: key.Index})
+		read.Outpoints = append(read.Outpoints, pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(key.Hash), Vout: key.Index})
 	}
 	answer, err := connection.GetOutputs(ctx, read.Outpoints, pinapi.AtLatest())
 	read.LocalHeight, read.PinHash, read.Outputs = answer.LocalHeight, answer.Pin.Hash, answer.Outputs

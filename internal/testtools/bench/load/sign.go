@@ -7,7 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
+	"github.com/pinchain/pinchain/internal/devnet"
 )
 
 // The defects of invalid submissions.

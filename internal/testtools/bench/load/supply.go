@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/node/external"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
 )
 
@@ -19,9 +19,9 @@ type supply struct {
 	isOwn func(accountIndex int) bool
 
 	mutex         sync.Mutex
-	pinHeight     external.Height
+	pinHeight     bitcoin.Height
 	consumedCount int
-	blockByHeight map[external.Height]FeedBlock
+	blockByHeight map[bitcoin.Height]FeedBlock
 	// unclaimed holds the live deposits in the order in which they were mined.
 	unclaimed       []minedDeposit
 	prebuilt        []dataset.Deposit
@@ -31,11 +31,11 @@ type supply struct {
 
 type minedDeposit struct {
 	dataset.Deposit
-	height external.Height
+	height bitcoin.Height
 }
 
 func newSupply(data *dataset.Dataset, feed *Feed, isOwn func(int) bool) *supply {
-	s := &supply{feed: feed, isOwn: isOwn, blockByHeight: make(map[external.Height]FeedBlock), lastClaimed: data.Claimable[0]}
+	s := &supply{feed: feed, isOwn: isOwn, blockByHeight: make(map[bitcoin.Height]FeedBlock), lastClaimed: data.Claimable[0]}
 	for _, deposit := range data.Claimable {
 		if isOwn(deposit.AccountIndex) {
 			s.prebuilt = append(s.prebuilt, deposit)
@@ -45,7 +45,7 @@ func newSupply(data *dataset.Dataset, feed *Feed, isOwn func(int) bool) *supply 
 }
 
 // updatePin records the network's pin, and consumes the feed's new blocks.
-func (s *supply) updatePin(pinHeight external.Height) {
+func (s *supply) updatePin(pinHeight bitcoin.Height) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pinHeight = pinHeight
@@ -101,7 +101,7 @@ func (s *supply) drawRecentClaimant(random *rand.Rand) (int, bool) {
 func (s *supply) getBlock(age int) FeedBlock {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.blockByHeight[external.Height(int(s.pinHeight)-age)]
+	return s.blockByHeight[bitcoin.Height(int(s.pinHeight)-age)]
 }
 
 func drawElement[Element any](elements []Element, random *rand.Rand) (element Element, exists bool) {

@@ -6,10 +6,10 @@ package scenario
 import (
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
-	"github.com/pinchain/pinchain/internal/testtools/powsim/traffic"
+	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/powsim/traffic"
 )
 
 // Duration is a time.Duration with a text form.
@@ -57,8 +57,8 @@ type Scenario struct {
 
 // Dataset determines the external history and the genesis state, together with the validator count.
 type Dataset struct {
-	Seed    uint64           `toml:"seed"`
-	Network external.Network `toml:"network"`
+	Seed    uint64          `toml:"seed"`
+	Network bitcoin.Network `toml:"network"`
 	// UnspentOutputCount excludes the deposits.
 	UnspentOutputCount int `toml:"unspent_outputs"`
 	AccountCount       int `toml:"accounts"`
@@ -126,7 +126,7 @@ func newDefault() *Scenario {
 		Seed: 1, ValidatorCount: 4, Transport: "ws", ReplayGroup: AllGroup,
 		WarmUp: newDuration(10 * time.Second), Duration: newDuration(time.Minute), Drain: newDuration(20 * time.Second),
 		Dataset: Dataset{
-			Seed: 1, Network: external.Regtest, UnspentOutputCount: 100_000, AccountCount: 20_000,
+			Seed: 1, Network: bitcoin.Regtest, UnspentOutputCount: 100_000, AccountCount: 20_000,
 			DepositCount: 20_000, MaxPositionDeposits: 20, ClaimableDepositCount: 20_000, LiquidatableShare: 0.05,
 		},
 		External: External{

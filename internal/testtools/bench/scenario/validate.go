@@ -9,8 +9,8 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/dataset"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
 )
 
 // registeredCount accounts are registered with the custodian on each side of the last position. So it

@@ -13,11 +13,11 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/powsim"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
-	"github.com/pinchain/pinchain/internal/testtools/devnet"
-	"github.com/pinchain/pinchain/internal/testtools/devnet/layout"
-	"github.com/pinchain/pinchain/internal/testtools/powsim"
 )
 
 const (

@@ -7,24 +7,24 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // TxidPrefix is the part of a txid that all OutputIDs of the transaction share.
-type TxidPrefix [external.OutputIDPrefixBytes]byte
+type TxidPrefix [bitcoin.OutputIDPrefixBytes]byte
 
 // TxidSuffix is the rest of a txid in display order.
-type TxidSuffix [32 - external.OutputIDPrefixBytes]byte
+type TxidSuffix [32 - bitcoin.OutputIDPrefixBytes]byte
 
 // Record describes one creation of an output, and its spend. Only a repeated txid gives one ID
 // several heights.
 type Record struct {
-	ID         external.OutputID
+	ID         bitcoin.OutputID
 	ScriptHash [32]byte
 	Value      uint64
-	Height     external.Height
+	Height     bitcoin.Height
 	// SpentHeight is 0 if the output is not spent.
-	SpentHeight external.Height
+	SpentHeight bitcoin.Height
 	TxidSuffix  TxidSuffix
 	Coinbase    bool
 	Unspendable bool
@@ -62,7 +62,7 @@ func (r *Record) DecodeFlags(flags byte) {
 }
 
 // CompareIDs orders ids bytewise.
-func CompareIDs(a, b *external.OutputID) int {
+func CompareIDs(a, b *bitcoin.OutputID) int {
 	for offset := 0; offset < len(a); offset += 8 {
 		if wordA, wordB := binary.BigEndian.Uint64(a[offset:]), binary.BigEndian.Uint64(b[offset:]); wordA != wordB {
 			if wordA < wordB {
@@ -95,7 +95,7 @@ type Version struct {
 
 // IDRange is the ids from First to Last, inclusive.
 type IDRange struct {
-	First, Last external.OutputID
+	First, Last bitcoin.OutputID
 }
 
 // NewPrefixRange returns the ids that start with prefix.
@@ -134,7 +134,7 @@ type Store interface {
 // Snapshot is an immutable set of versions. It is safe for concurrent use.
 type Snapshot interface {
 	// ReadOutputs calls visit, in any order, for each ids[index] that has a version.
-	ReadOutputs(ids []external.OutputID, visit func(index int, versions []Version)) error
+	ReadOutputs(ids []bitcoin.OutputID, visit func(index int, versions []Version)) error
 	// ScanRange calls visit for each ID in ids, in ascending order, until visit returns false.
 	ScanRange(ids IDRange, visit func(versions []Version) bool) error
 	// Release frees the snapshot. Call it exactly once.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
 
@@ -12,7 +12,7 @@ import (
 type shardKey uint64
 
 // locateID divides the ids into shardCount equal ranges.
-func locateID(id *external.OutputID, shardCount int) (shardIndex int, key shardKey) {
+func locateID(id *bitcoin.OutputID, shardCount int) (shardIndex int, key shardKey) {
 	high, low := bits.Mul64(binary.BigEndian.Uint64(id[:]), uint64(shardCount))
 	return int(high), shardKey(low)
 }

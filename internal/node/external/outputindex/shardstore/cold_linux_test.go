@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -32,7 +32,7 @@ const (
 )
 
 // deriveColdID returns ascending ids for the indexes below count, two for each txid.
-func deriveColdID(index, count int, seed uint64) (id external.OutputID) {
+func deriveColdID(index, count int, seed uint64) (id bitcoin.OutputID) {
 	stride := math.MaxUint64 / uint64(count/2)
 	binary.BigEndian.PutUint64(id[:], uint64(index/2)*stride+rand.NewPCG(seed, uint64(index/2)).Uint64()%stride)
 	id[len(id)-1] = byte(index % 2)
@@ -178,7 +178,7 @@ func runColdLookups(b *testing.B, store *Store, lookupCount, workerCount, batchS
 	var workers errgroup.Group
 	for range workerCount {
 		workers.Go(func() (err error) {
-			ids := make([]external.OutputID, batchSize)
+			ids := make([]bitcoin.OutputID, batchSize)
 			for foundCount := 0; foundCount < lookupCount/workerCount && err == nil; {
 				for index := range ids {
 					ids[index] = deriveColdID(rand.IntN(*coldBaseRecords), *coldBaseRecords, 0)

@@ -9,7 +9,7 @@ import (
 
 // mergePolicy trades writes for space. One rotation of merges takes as many committed records as the
 // base has, divided by rewritesPerRecord. That bounds the size of the runs, and gives large commits
-// a write amplification of 1 + rewritesPerRecord. journal/output-index-shards.md has the measurements.
+// a write amplification of 1 + rewritesPerRecord. journal/decisions/output-index-shards.md has the measurements.
 type mergePolicy struct {
 	rewritesPerRecord int
 	// minBaseRecords is the size that a smaller base table counts as.

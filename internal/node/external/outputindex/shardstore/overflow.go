@@ -4,7 +4,7 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // maxDirectEntries is the number of a tag's oldest run entries that a lookup follows by tag alone. Miners
@@ -52,7 +52,7 @@ func (s *shard) buildOverflowEntries(overflowing []runEntry) ([]runEntry, error)
 				break
 			}
 			added = append(added, newRunEntry(hashOverflowKey(id[:]), runIndex, recordIndex))
-			if txid := id[:external.OutputIDPrefixBytes]; !slices.Equal(txid, previousTxid) {
+			if txid := id[:bitcoin.OutputIDPrefixBytes]; !slices.Equal(txid, previousTxid) {
 				added, previousTxid = append(added, newRunEntry(hashOverflowKey(txid), runIndex, recordIndex)), txid
 			}
 		}

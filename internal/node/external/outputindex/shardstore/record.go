@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -20,7 +20,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 //	| id, 32 | script hash, 32 | value, 8 | height, 4 | spent height, 4 | txid suffix, 4 | branch, 4 | flags, 4 | CRC-32C, 4 |
 type encodedRecord [recordBytes]byte
 
-func (r *encodedRecord) getID() *external.OutputID { return (*external.OutputID)(r[:]) }
+func (r *encodedRecord) getID() *bitcoin.OutputID { return (*bitcoin.OutputID)(r[:]) }
 
 func (r *encodedRecord) encodeVersion(record *recordstore.Record, branch recordstore.BranchID) {
 	*r.getID() = record.ID
@@ -37,8 +37,8 @@ func (r *encodedRecord) decodeVersion(version *recordstore.Version) {
 	version.ID = *r.getID()
 	version.ScriptHash = [32]byte(r[32:])
 	version.Value = binary.LittleEndian.Uint64(r[64:])
-	version.Height = external.Height(binary.LittleEndian.Uint32(r[72:]))
-	version.SpentHeight = external.Height(binary.LittleEndian.Uint32(r[76:]))
+	version.Height = bitcoin.Height(binary.LittleEndian.Uint32(r[72:]))
+	version.SpentHeight = bitcoin.Height(binary.LittleEndian.Uint32(r[76:]))
 	version.TxidSuffix = recordstore.TxidSuffix(r[80:])
 	version.Branch = recordstore.BranchID(binary.LittleEndian.Uint32(r[84:]))
 	version.DecodeFlags(r[88])
@@ -50,4 +50,4 @@ func (r *encodedRecord) computeChecksum(number tableNumber, index int) uint32 {
 	return crc32.Update(uint32(number)*oddMultiplier+uint32(index), castagnoliTable, r[:checksumOffset])
 }
 
-func isLess(a, b *external.OutputID) bool { return recordstore.CompareIDs(a, b) < 0 }
+func isLess(a, b *bitcoin.OutputID) bool { return recordstore.CompareIDs(a, b) < 0 }

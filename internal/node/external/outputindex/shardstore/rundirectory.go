@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
@@ -23,7 +23,7 @@ type runDirectory []runPart
 const runPartHeaderWords = 3
 
 // addRecord indexes the next record of the run.
-func (d runDirectory) addRecord(id *external.OutputID, recordIndex int) {
+func (d runDirectory) addRecord(id *bitcoin.OutputID, recordIndex int) {
 	shardIndex, key := locateID(id, len(d))
 	part := &d[shardIndex]
 	if len(part.entries) == 0 || getTag(part.entries[len(part.entries)-1]) != getTag(key) {

@@ -5,7 +5,7 @@ import (
 	"math"
 	"runtime/debug"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
@@ -15,7 +15,7 @@ func (s *snapshot) ScanRange(ids recordstore.IDRange, visit func([]recordstore.V
 	lastShard, _ := locateID(&ids.Last, len(s.shards))
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
-	if err := buffers.prepareProbes(s.shards, []external.OutputID{ids.First}); err != nil { // only for its prefetches
+	if err := buffers.prepareProbes(s.shards, []bitcoin.OutputID{ids.First}); err != nil { // only for its prefetches
 		return err
 	}
 	for index := firstShard; index <= lastShard; index++ {
@@ -34,7 +34,7 @@ type cursor struct {
 	record encodedRecord
 }
 
-func (c *cursor) seekID(id *external.OutputID) (err error) {
+func (c *cursor) seekID(id *bitcoin.OutputID) (err error) {
 	if c.index, err = c.table.seekID(id, c.index, c.end); err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 		readBuffers: buffers, shard: s, ids: ids, base: cursor{table: s.base},
 		runEntries: s.seekRunEntries(firstKey), lastTag: getTag(lastKey),
 	}
-	txid := ids.First[:external.OutputIDPrefixBytes]
+	txid := ids.First[:bitcoin.OutputIDPrefixBytes]
 	isTransaction := bytes.HasPrefix(ids.Last[:], txid)
 	if isTransaction {
 		var err error
@@ -101,7 +101,7 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 }
 
 // clampID returns the key of s that is closest to id.
-func (s *shard) clampID(id *external.OutputID) shardKey {
+func (s *shard) clampID(id *bitcoin.OutputID) shardKey {
 	switch index, key := locateID(id, s.shardCount); {
 	case index < s.index:
 		return 0
@@ -171,7 +171,7 @@ func (s *scanner) isAtCurrentTag(run *cursor) bool {
 }
 
 // consumeVersions adds the versions of id at source, and moves source past them.
-func (s *scanner) consumeVersions(source *cursor, id *external.OutputID) error {
+func (s *scanner) consumeVersions(source *cursor, id *bitcoin.OutputID) error {
 	for source.index < source.end && *source.record.getID() == *id {
 		s.addVersion(&source.record)
 		source.index++

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 const (
@@ -37,7 +37,7 @@ func newRunEntry(key shardKey, runIndex, recordIndex int) runEntry {
 
 func (e runEntry) getRunIndex() int { return int(e >> 33 % maxRunsPerShard) }
 
-func getVoutBit(id *external.OutputID) runEntry { return 1 << (id[len(id)-1] % 8) }
+func getVoutBit(id *bitcoin.OutputID) runEntry { return 1 << (id[len(id)-1] % 8) }
 
 // shard is the immutable content of one key range: a base table, and its part of the later runs.
 type shard struct {

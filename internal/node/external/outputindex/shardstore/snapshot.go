@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
@@ -59,7 +59,7 @@ type readBuffers struct {
 
 var readBufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
-func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []recordstore.Version)) (err error) {
+func (s *snapshot) ReadOutputs(ids []bitcoin.OutputID, visit func(int, []recordstore.Version)) (err error) {
 	defer s.directory.recoverFault(debug.SetPanicOnFault(true), &err)
 	buffers := readBufferPool.Get().(*readBuffers)
 	defer readBufferPool.Put(buffers)
@@ -86,7 +86,7 @@ func (s *snapshot) ReadOutputs(ids []external.OutputID, visit func(int, []record
 
 // prepareProbes sets b.probes[i] for ids[i]. A lookup has up to three dependent cache misses. Each
 // stage prefetches what the next one reads, so that the misses of different lookups overlap.
-func (b *readBuffers) prepareProbes(shards []shard, ids []external.OutputID) (err error) {
+func (b *readBuffers) prepareProbes(shards []shard, ids []bitcoin.OutputID) (err error) {
 	for index := range ids {
 		b.probes[index].prefetchBounds(&b.prefetches, shards, &ids[index])
 	}
@@ -111,7 +111,7 @@ type probe struct {
 	runEntries []runEntry
 }
 
-func (p *probe) prefetchBounds(queue *prefetch.Queue, shards []shard, id *external.OutputID) {
+func (p *probe) prefetchBounds(queue *prefetch.Queue, shards []shard, id *bitcoin.OutputID) {
 	shardIndex, key := locateID(id, len(shards))
 	p.shard, p.key = &shards[shardIndex], key
 	p.shard.baseBuckets.prefetchBounds(queue, key)
@@ -125,7 +125,7 @@ func (p *probe) prefetchBuckets(queue *prefetch.Queue) {
 	p.shard.base.prefetchRecords(queue, p.baseStart, min(p.baseEnd, p.baseStart+maxPrefetchedBaseRecords))
 }
 
-func (p *probe) prefetchRunRecords(queue *prefetch.Queue, id *external.OutputID) (err error) {
+func (p *probe) prefetchRunRecords(queue *prefetch.Queue, id *bitcoin.OutputID) (err error) {
 	p.runEntries, err = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
 	for _, entry := range p.runEntries {
 		run, start := p.shard.locateRunRecords(entry)
@@ -135,7 +135,7 @@ func (p *probe) prefetchRunRecords(queue *prefetch.Queue, id *external.OutputID)
 }
 
 // readVersions replaces b.versions by the versions of id.
-func (b *readBuffers) readVersions(p *probe, id *external.OutputID) error {
+func (b *readBuffers) readVersions(p *probe, id *bitcoin.OutputID) error {
 	b.versions = b.versions[:0]
 	if err := b.addVersions(p.shard.base, id, p.baseStart, p.baseEnd); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (b *readBuffers) readVersions(p *probe, id *external.OutputID) error {
 }
 
 // addVersions adds the versions of id among the records of source from start to end.
-func (b *readBuffers) addVersions(source *table, id *external.OutputID, start, end int) error {
+func (b *readBuffers) addVersions(source *table, id *bitcoin.OutputID, start, end int) error {
 	index, err := source.seekID(id, start, end)
 	for isMatch := true; isMatch && index < end && err == nil; index++ {
 		record := source.getRecord(index)

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
@@ -32,7 +32,7 @@ func openStore(t require.TestingT, config Config) *Store {
 func isNeverObsolete([]recordstore.Version, int) bool { return false }
 
 // model holds the expected versions of each id.
-type model map[external.OutputID][]recordstore.Version
+type model map[bitcoin.OutputID][]recordstore.Version
 
 // commitRecords commits records, which may be in any order, to store and to m.
 func (m model) commitRecords(t require.TestingT, store *Store, branch recordstore.BranchID, records []*recordstore.Record) {
@@ -51,20 +51,20 @@ func (m model) commitRecords(t require.TestingT, store *Store, branch recordstor
 
 func (m model) selectRange(ids recordstore.IDRange) model {
 	selected := maps.Clone(m)
-	maps.DeleteFunc(selected, func(id external.OutputID, _ []recordstore.Version) bool {
+	maps.DeleteFunc(selected, func(id bitcoin.OutputID, _ []recordstore.Version) bool {
 		return isLess(&id, &ids.First) || isLess(&ids.Last, &id)
 	})
 	return selected
 }
 
-func readOutputs(source recordstore.Snapshot, ids ...external.OutputID) (model, error) {
+func readOutputs(source recordstore.Snapshot, ids ...bitcoin.OutputID) (model, error) {
 	result := model{}
 	return result, source.ReadOutputs(ids, func(index int, versions []recordstore.Version) { result[ids[index]] = slices.Clone(versions) })
 }
 
 func scanRange(t require.TestingT, source recordstore.Snapshot, ids recordstore.IDRange) (model, error) {
 	result := model{}
-	var previous external.OutputID
+	var previous bitcoin.OutputID
 	return result, source.ScanRange(ids, func(versions []recordstore.Version) bool {
 		require.True(t, len(result) == 0 || isLess(&previous, &versions[0].ID))
 		previous = versions[0].ID
@@ -74,8 +74,8 @@ func scanRange(t require.TestingT, source recordstore.Snapshot, ids recordstore.
 }
 
 // drawID often returns an id at the boundary of a shard, or one that shares a tag or a txid with others.
-func drawID(t *rapid.T) external.OutputID {
-	var id external.OutputID
+func drawID(t *rapid.T) bitcoin.OutputID {
+	var id bitcoin.OutputID
 	boundary := rapid.OneOf(rapid.SampledFrom([]uint64{0, math.MaxUint64 / 3, 1 << 63}), rapid.Uint64()).Draw(t, "boundary")
 	binary.BigEndian.PutUint64(id[:], boundary+uint64(rapid.Int64Range(-1, 1).Draw(t, "offset")))
 	id[20], id[31] = rapid.ByteMax(1).Draw(t, "txid"), rapid.ByteMax(9).Draw(t, "vout")
@@ -219,7 +219,7 @@ func TestLookupSkipsRunsThatOnlyShareItsTag(t *testing.T) {
 		actual, err := readOutputs(store.current, id)
 		require.NoError(t, err)
 		require.Equal(t, versions, actual[id])
-		txid := id[:external.OutputIDPrefixBytes]
+		txid := id[:bitcoin.OutputIDPrefixBytes]
 		actual, err = scanRange(t, store.current, recordstore.NewPrefixRange(txid))
 		require.NoError(t, err)
 		require.Equal(t, expected.selectRange(recordstore.NewPrefixRange(txid)), actual)

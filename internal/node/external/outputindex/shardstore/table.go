@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 	"github.com/pinchain/pinchain/internal/platform/process"
@@ -150,7 +150,7 @@ func (t *table) verifyRecord(index int) error {
 //
 // The table was sorted when it was written, so the records on both sides of the result prove it,
 // whatever else the search read. seekID verifies the lower one, and the caller the upper one.
-func (t *table) seekID(id *external.OutputID, start, end int) (int, error) {
+func (t *table) seekID(id *bitcoin.OutputID, start, end int) (int, error) {
 	low, high := start, end
 	for low < high {
 		probe := low + min(low-start, high-low)/2

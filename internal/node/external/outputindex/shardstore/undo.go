@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -31,7 +31,7 @@ const (
 type UndoHeader struct {
 	Number uint32
 	// FloorHeight is that of the compaction. The store does not interpret it.
-	FloorHeight external.Height
+	FloorHeight bitcoin.Height
 }
 
 func (h UndoHeader) encodeFooter(recordCount int) (footer []byte) {
@@ -111,7 +111,7 @@ func decodeUndoFile(number uint32, content []byte) (UndoHeader, []recordstore.Ve
 		return UndoHeader{}, nil, errkind.Corruptf("undo file %d has the impossible length %d", number, len(content))
 	}
 	versions, footer := make([]recordstore.Version, len(content)/recordBytes), content[len(content)-undoFooterBytes:]
-	header := UndoHeader{Number: number, FloorHeight: external.Height(binary.LittleEndian.Uint32(footer[4:]))}
+	header := UndoHeader{Number: number, FloorHeight: bitcoin.Height(binary.LittleEndian.Uint32(footer[4:]))}
 	if string(footer) != string(header.encodeFooter(len(versions))) {
 		return UndoHeader{}, nil, errkind.Corruptf("the footer of undo file %d fails its checksum", number)
 	}
@@ -127,7 +127,7 @@ func decodeUndoFile(number uint32, content []byte) (UndoHeader, []recordstore.Ve
 
 // TrimUndoFiles deletes the oldest files, as long as a later one of the first fileCount has a FloorHeight
 // up to floorHeight. A reader that descends to floorHeight stops at that one.
-func (s *Store) TrimUndoFiles(fileCount uint32, floorHeight external.Height) error {
+func (s *Store) TrimUndoFiles(fileCount uint32, floorHeight bitcoin.Height) error {
 	// A missing or unreadable file matters only to a deep reorg, which reports it.
 	names, _ := s.directory.FileSystem.List(s.directory.getPath(undoDirectoryName))
 	slices.Sort(names)

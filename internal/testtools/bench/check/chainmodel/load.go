@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // loadBatchLength bounds the filtered blocks that wait to be applied.
@@ -36,7 +36,7 @@ func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spe
 		group.SetLimit(runtime.GOMAXPROCS(0))
 		for index, block := range batch {
 			group.Go(func() error {
-				body, err := source.GetBlock(ctx, external.FromDisplayOrder(block.Hash))
+				body, err := source.GetBlock(ctx, bitcoin.FromDisplayOrder(block.Hash))
 				if err != nil {
 					return fmt.Errorf("body of external block %s: %w", block.Hash, err)
 				}
@@ -73,11 +73,11 @@ func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
 	for index, message := range body.Transactions {
 		for _, input := range message.TxIn {
 			previous := input.PreviousOutPoint
-			if outpoint := (pinapi.Outpoint{Txid: external.ToDisplayOrder(previous.Hash), Vout: previous.Index}); filter.hasOutpoint(outpoint) {
+			if outpoint := (pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(previous.Hash), Vout: previous.Index}); filter.hasOutpoint(outpoint) {
 				content.spent = append(content.spent, outpoint)
 			}
 		}
-		txid, kept := common.Hash(external.ToDisplayOrder(message.TxHash())), &transaction{isCoinbase: index == 0}
+		txid, kept := common.Hash(bitcoin.ToDisplayOrder(message.TxHash())), &transaction{isCoinbase: index == 0}
 		kept.txidSuffix = [4]byte(txid[txidPrefixBytes:])
 		for vout, output := range message.TxOut {
 			if filter.hasOutpoint(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}) {

@@ -16,13 +16,13 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // Source serves the simulator's blocks on all branches. A *powsim.Controller is one. The error for
 // an unknown block wraps errkind.ErrUnavailable.
 type Source interface {
-	GetHeaders(ctx context.Context, tipHash chainhash.Hash, fromHeight external.Height) ([]wire.BlockHeader, error)
+	GetHeaders(ctx context.Context, tipHash chainhash.Hash, fromHeight bitcoin.Height) ([]wire.BlockHeader, error)
 	GetBlock(ctx context.Context, hash chainhash.Hash) (*wire.MsgBlock, error)
 }
 
@@ -82,7 +82,7 @@ func (t *Tree) GetBlock(hash common.Hash) *Block { return t.blocks[hash] }
 func (t *Tree) LoadBranch(ctx context.Context, hash common.Hash) error {
 	for depth := uint32(1); t.blocks[hash] == nil; depth *= 2 {
 		fromHeight := t.maxHeight - min(t.maxHeight, depth)
-		headers, err := t.source.GetHeaders(ctx, external.FromDisplayOrder(hash), external.Height(fromHeight))
+		headers, err := t.source.GetHeaders(ctx, bitcoin.FromDisplayOrder(hash), bitcoin.Height(fromHeight))
 		if err != nil {
 			return fmt.Errorf("headers of external block %s: %w", hash, err)
 		}
@@ -98,7 +98,7 @@ func (t *Tree) LoadBranch(ctx context.Context, hash common.Hash) error {
 
 // addHeader ignores a header that is known, or whose parent is not.
 func (t *Tree) addHeader(header wire.BlockHeader, height uint32) {
-	hash, parent := common.Hash(external.ToDisplayOrder(header.BlockHash())), t.blocks[external.ToDisplayOrder(header.PrevBlock)]
+	hash, parent := common.Hash(bitcoin.ToDisplayOrder(header.BlockHash())), t.blocks[bitcoin.ToDisplayOrder(header.PrevBlock)]
 	if t.blocks[hash] != nil || parent == nil && height > 0 {
 		return
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/external"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 )
 
@@ -52,7 +52,7 @@ func decodeRegisterPayments(arguments *decoder) *Call {
 func (m *Model) registerPayment(version paymentVersion) {
 	payout, payment := m.payouts[version.id], wire.NewMsgTx(paymentFormatVersion)
 	input, hasSurplus := payout.output.GetOutpoint(version.id), payout.SurplusValue >= minSurplusValue
-	payment.AddTxIn(&wire.TxIn{PreviousOutPoint: wire.OutPoint{Hash: external.FromDisplayOrder(input.Txid), Index: input.Vout}, Sequence: paymentSequence})
+	payment.AddTxIn(&wire.TxIn{PreviousOutPoint: wire.OutPoint{Hash: bitcoin.FromDisplayOrder(input.Txid), Index: input.Vout}, Sequence: paymentSequence})
 	payment.AddTxOut(wire.NewTxOut(int64(version.firstValue), payout.PayeeScript))
 	if surplusScript := BuildDepositScript(m.book, m.chainID, m.owners[version.id]); hasSurplus && version.secondValue == 0 {
 		payment.TxOut[0].PkScript = surplusScript
@@ -60,7 +60,7 @@ func (m *Model) registerPayment(version paymentVersion) {
 		payment.AddTxOut(wire.NewTxOut(int64(version.secondValue), surplusScript))
 	}
 	for vout := range payment.TxOut {
-		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: external.ToDisplayOrder(payment.TxHash()), Vout: uint32(vout)})
+		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(payment.TxHash()), Vout: uint32(vout)})
 		paid := share{payout.originalID, hasSurplus && vout == len(payment.TxOut)-1}
 		if _, isCredited := m.GetOwner(id); !isCredited {
 			setEntry(m, m.shares, id, paid)
