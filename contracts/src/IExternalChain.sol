@@ -97,7 +97,7 @@ interface IExternalChain {
     function getPin() external view returns (Pin memory);
 
     /// @notice When the pin recovered from its last stall, which is a time of over `maxAge` seconds between two moves.
-    /// It has caught up once the time in its header is at most 10 s before the end of that stall. Needs rules version 3.
+    /// It has caught up once none of its last 6 headers is dated over 10 s before the end of that stall. Needs rules version 3.
     /// @return The `block.timestamp` of that move; `type(uint64).max` until then, and 0 if there was no stall.
     function getPinCaughtUpAt(uint64 maxAge) external view returns (uint64);
 

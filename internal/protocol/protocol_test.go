@@ -61,11 +61,11 @@ func loadEditedGenesis(t *testing.T, network *protocol.Network, edit func(string
 func TestGenesisSelectsTheRulesOfEpochZero(t *testing.T) {
 	current := protocoltest.NewFixture(t, 4).Network
 	released, err := loadEditedGenesis(t, current, func(text string) string {
-		return regexp.MustCompile(`,\s*"rules_version": 3`).ReplaceAllString(text, "")
+		return regexp.MustCompile(`,\s*"rules_version": \d+`).ReplaceAllString(text, "")
 	})
 	require.NoError(t, err)
 	require.NotEqual(t, current.GenesisHash, released.GenesisHash)
-	for expectedVersion, network := range map[uint32]*protocol.Network{2: released, 3: current} {
+	for expectedVersion, network := range map[uint32]*protocol.Network{2: released, protocol.CurrentRulesVersion: current} {
 		require.Equal(t, expectedVersion, network.GetRulesVersion())
 		require.Equal(t, expectedVersion, network.GenesisPayload().NewChild(1).RulesVersion)
 	}

@@ -18,7 +18,7 @@ func getMeteredRules(t *testing.T) *protocol.Rules {
 }
 
 func TestUnknownRulesVersionIsInvalid(t *testing.T) {
-	for _, version := range []uint32{0, 4} {
+	for _, version := range []uint32{0, protocol.GetMaxRulesVersion() + 1} {
 		_, err := protocol.GetRules(version)
 		require.ErrorIs(t, err, errkind.ErrInvalid)
 	}

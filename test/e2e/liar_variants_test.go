@@ -49,8 +49,8 @@ func TestHonestValidatorsRejectEveryVariantOfAnInvalidPayload(t *testing.T) {
 	n.waitForEvidence()
 	lastHonestHeight := getProposedHeight()
 	for _, pattern := range []string{
-		`header is \{RulesVersion:4 `, `more than one value`, `transaction 0 has no gas limit`, `does not exceed the parent's timestamp`,
-		`header is \{RulesVersion:3 Epoch:0 `, `header is \{RulesVersion:3 Epoch:1 `,
+		`header is \{RulesVersion:5 `, `more than one value`, `transaction 0 has no gas limit`, `does not exceed the parent's timestamp`,
+		`header is \{RulesVersion:4 Epoch:0 `, `header is \{RulesVersion:4 Epoch:1 `,
 	} {
 		n.transferUntil("the rejection "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(n.readHonestLogs()) })
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/ecdsa"
 	"encoding/json"
+	"fmt"
 	"math/big"
 	"net/http"
 	"os"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 var changeHashPattern = regexp.MustCompile(`Change hash +(0x[0-9a-f]{64})`)
@@ -29,7 +31,7 @@ const nextRulesSource = `package protocol
 
 func init() {
 	rules := *rulesByVersion[GetMaxRulesVersion()]
-	rules.Version, rules.MinBaseFee = 4, 2*rules.MinBaseFee
+	rules.Version, rules.MinBaseFee = rules.Version+1, 2*rules.MinBaseFee
 	rulesByVersion[rules.Version] = &rules
 }`
 
@@ -224,7 +226,7 @@ func exchangeValidators(t *testing.T, remaining []*operator, leaving, joining *o
 
 func upgradeValidators(t *testing.T, validators []*operator, follower *operator, programPath string) {
 	proposer := validators[0]
-	change := proposer.proposeChange("--rules-version", "4")
+	change := proposer.proposeChange("--rules-version", fmt.Sprint(protocol.GetMaxRulesVersion()+1))
 	for index, o := range validators {
 		if index == 2 {
 			require.Contains(t, proposer.runFailingNetworkCommand("check", change.path), "carol: implements rules up to version 3")
@@ -236,15 +238,15 @@ func upgradeValidators(t *testing.T, validators []*operator, follower *operator,
 	change.addSignatures(validators[1:]...)
 	proposer.runNetworkCommand(change.listSubmitArguments()...)
 	for _, o := range validators {
-		require.EqualValues(t, 4, o.waitForEpoch(3).RulesVersion)
+		require.Equal(t, protocol.GetMaxRulesVersion()+1, o.waitForEpoch(3).RulesVersion)
 	}
 
 	select {
 	case <-follower.node.Exited():
 	case <-time.After(waitTimeout):
-		require.FailNow(t, "the node without rules version 4 still runs")
+		require.FailNow(t, "the node without the next rules version still runs")
 	}
-	require.Contains(t, follower.readFile("node.log"), "activated rules version 4")
+	require.Contains(t, follower.readFile("node.log"), fmt.Sprint("activated rules version ", protocol.GetMaxRulesVersion()+1))
 	follower.programPath = programPath
 	follower.restartNode()
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // listLookups returns the parameters of each method that answers null if block is unknown.
@@ -115,7 +116,7 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 
 	pin := convertPin(block.Payload.Pin)
 	require.Equal(t, pinapi.NodeStatus{
-		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Quorum: 3, RulesVersion: 3, Syncing: true,
+		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Quorum: 3, RulesVersion: protocol.CurrentRulesVersion, Syncing: true,
 		CertifiedHeight: 2, CertifiedHash: block.Hash(), ExecutedHeight: 2, OrderedHeight: 3,
 		Pin: pin, ObserverTip: pin.ExternalBlock, ObserverHeaderHeight: 9, ExternalPeerCount: 3, ClockMs: 1234,
 		AnchorPublisher: pinapi.PublisherStatus{Balance: 77}, Sync: pinapi.SyncStatus{Stage: pinapi.StageWaiting},

@@ -13,7 +13,7 @@ Liquidations wait a further fifth of `maxPinAge`, because a pinned deposit still
 **Rejected.** A permanent bound on the header's age. The pin is `pin_lag` blocks old and miners' clocks differ, so it would stop a deployment with a small `maxPinAge` although nothing stalls.
 A grace period alone, which a long catch-up outlasts. A comparison without those 10 s: blocks are older than the move that pins them, so a chain that is mined on demand would not catch up.
 
-**Limits.** A header time ahead of the clock ends the catch-up early, and leaves only the grace period. The time before the first move from the genesis pin is no stall.
+**Limits.** A header time ahead of the clock ended the catch-up early, [until rules version 4](future-header-ends-catch-up.md). The time before the first move from the genesis pin is no stall.
 
 **Cost.** 7,300 gas for the query in each loan, release and liquidation, and a few system slots at each move. After a stall, loans resume about 4 external blocks later, and liquidations about 7.
 

@@ -2,11 +2,13 @@ package system
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 )
 
@@ -25,7 +27,7 @@ type stall struct {
 	duration, endedAt, caughtUpAt uint64
 }
 
-// GetPinCaughtUpAt finds the last stall of over maxAge seconds. It returns the timestamp of the first move to a header
+// GetPinCaughtUpAt finds the last stall of over maxAge seconds. It returns the timestamp of the first move to a pin
 // whose time is at most pinDelaySeconds before the end of that stall, CatchingUp before that move, and 0 without such a stall.
 func (r Records) GetPinCaughtUpAt(maxAge uint64) uint64 {
 	count := r.countLongerStalls(maxAge)
@@ -35,8 +37,8 @@ func (r Records) GetPinCaughtUpAt(maxAge uint64) uint64 {
 	return r.getStall(count - 1).caughtUpAt
 }
 
-// RecordStall records the time from GetPinMovedAt to a move at timestamp, whose new pin has headerTime.
-func (r Records) RecordStall(timestamp, headerTime uint64) {
+// RecordStall records the time from GetPinMovedAt to a move at timestamp, whose new pin has pinTime.
+func (r Records) RecordStall(timestamp, pinTime uint64) {
 	duration := timestamp - r.GetPinMovedAt()
 	count := r.countLongerStalls(duration) + 1
 	r.Store(common.Hash{keyStallCount}, abiword.FromUint(count))
@@ -46,11 +48,25 @@ func (r Records) RecordStall(timestamp, headerTime uint64) {
 		if entry.caughtUpAt != CatchingUp {
 			return
 		}
-		if entry.endedAt <= headerTime+pinDelaySeconds {
+		if entry.endedAt <= pinTime+pinDelaySeconds {
 			entry.caughtUpAt = timestamp
 			r.setStall(count-1, entry)
 		}
 	}
+}
+
+// findEarliestHeaderTime returns the earliest time in the last headerCount headers of view. A miner may set a time 2 hours
+// ahead, but if any of those headers has a correct time, the pin was mined after the result.
+func findEarliestHeaderTime(view bitcoin.View, headerCount uint32) (uint64, error) {
+	pin, earliest := view.Pin(), uint64(math.MaxUint64)
+	for depth := range min(bitcoin.Height(headerCount), pin.Height+1) {
+		header, found := view.GetHeader(pin.Height - depth)
+		if !found {
+			return 0, fmt.Errorf("the view at pin %s lacks the header at height %d", pin, pin.Height-depth)
+		}
+		earliest = min(earliest, uint64(header.Timestamp.Unix()))
+	}
+	return earliest, nil
 }
 
 func (r Records) countLongerStalls(duration uint64) uint64 {

@@ -59,11 +59,15 @@ func ApplyPayload(network *protocol.Network, stateDB vm.StateDB, view bitcoin.Vi
 	if payload.Pin.Hash != parentPin.Hash {
 		// The time before the first move is no stall, because a network can start long after its genesis time.
 		if payload.GetActiveRules().RecordsPinStalls && parentPin.Hash != network.External.Pin().Hash {
-			header, found := view.GetHeader(payload.Pin.Height)
-			if !found {
-				return nil, fmt.Errorf("the view lacks the header of its pin %s", payload.Pin.BlockRef)
+			headerCount := uint32(1)
+			if payload.GetActiveRules().CatchesUpAtConfirmationDepth {
+				headerCount = network.External.ConfirmationDepth
 			}
-			records.RecordStall(payload.Timestamp.Seconds(), uint64(header.Timestamp.Unix()))
+			pinTime, err := findEarliestHeaderTime(view, headerCount)
+			if err != nil {
+				return nil, err
+			}
+			records.RecordStall(payload.Timestamp.Seconds(), pinTime)
 		}
 		records.SetPinMovedAt(payload.Timestamp.Seconds())
 	}

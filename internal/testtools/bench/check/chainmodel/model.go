@@ -1,6 +1,7 @@
 package chainmodel
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -78,8 +79,10 @@ func (m *Model) SetPin(pin *Block) {
 // GetPinnedHash returns the hash of the pin's ancestor at height.
 func (m *Model) GetPinnedHash(height uint32) common.Hash { return m.chain[height].Hash }
 
-// GetPinHeaderTime returns the HeaderTime of the pin.
-func (m *Model) GetPinHeaderTime() uint64 { return m.chain[len(m.chain)-1].HeaderTime }
+// HasHeaderBefore reports whether one of the last blockCount blocks up to the pin has a HeaderTime below limit.
+func (m *Model) HasHeaderBefore(blockCount int, limit uint64) bool {
+	return slices.ContainsFunc(m.chain[max(0, len(m.chain)-blockCount):], func(block *Block) bool { return block.HeaderTime < limit })
+}
 
 // FindOutput returns the output at outpoint, or nil if no loaded block creates it.
 func (m *Model) FindOutput(outpoint pinapi.Outpoint) *Output {

@@ -51,7 +51,7 @@ type Model struct {
 	creditedIDs map[share]common.Hash
 
 	// stallEndedAt is the last move of a stale pin other than the genesis pin. caughtUpAt is the first move from then on
-	// to a header that is at most pinDelaySeconds older, and 0 before it.
+	// after which the last minConfirmations headers are all at most pinDelaySeconds older, and 0 before it.
 	stallEndedAt, caughtUpAt uint64
 	hasLeftGenesisPin        bool
 
@@ -110,7 +110,7 @@ func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
 	if m.hasLeftGenesisPin && m.checkPinAge() != nil {
 		m.stallEndedAt, m.caughtUpAt = timestamp, 0
 	}
-	if m.caughtUpAt < m.stallEndedAt && m.external.GetPinHeaderTime()+pinDelaySeconds >= m.stallEndedAt {
+	if m.caughtUpAt < m.stallEndedAt && !m.external.HasHeaderBefore(minConfirmations, m.stallEndedAt-pinDelaySeconds) {
 		m.caughtUpAt = timestamp
 	}
 	m.pinMovedAt, m.hasLeftGenesisPin = timestamp, true

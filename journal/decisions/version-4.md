@@ -1,0 +1,35 @@
+# What goes into rules version 4 and contract version 4
+
+## Problem
+
+Several redesigns change consensus or the lending contract. A version for each would leave operators with a chain of upgrades, and the node with rules that no release ever ran.
+
+## Decision
+
+They share one rules version and one contract version, which new networks get by default. Neither is a released format until the next release, so a development network may have to start again when one of them changes.
+Each difference from version 3 is a named field of `protocol.Rules`, so that stored blocks of versions 1 to 3 replay unchanged.
+
+| Rules version 4 | Design |
+|---|---|
+| The pin's catch-up after a stall follows the earliest of its last 6 headers | [A future header](../bugs/lending/future-header-ends-catch-up.md) |
+| The block interval, the work rates and the window are limits of an epoch | [Transaction path](transaction-path-review.md) |
+| A payload carries an acknowledged height, and the blocks above it share the window | The same |
+| One definition of a full block, one of its duration, and an allowance for invalid entries | The same |
+| Two lists in a payload: by tip, and by sender in turn | The same |
+| The block that carries a seed records the leaders whose terms ended early | The same |
+| Work is priced for each opcode, with higher limits on bytes and gas | [CPU roofline](../measurements/cpu-roofline.md) |
+| `getBalance`, `listOutputs` and `getSpender` | To be measured against an index of registered scripts |
+
+| Contract version 4 | Design |
+|---|---|
+| One txid for each payout, with the states `PAID`, `STOLEN` and `UNPROVEN` | [Custody](transaction-path-review.md#custody) |
+| Deposits under k of n signer keys, or m of r cold keys | The same |
+| A timelock on every gain of power | The same |
+| The median price of several feeders; batches of claims and liquidations | |
+| An ERC-4626 vault, a debt ceiling, write-offs and totals | |
+
+Messages between nodes have no version. They may change, because the upgrade is a restart of all validators together.
+
+## Rejected
+
+Activating each rule when it is finished, as versions 4, 5 and so on: every one of them would have to replay for ever.
