@@ -110,6 +110,14 @@ groups:
           summary: The anchor wallet holds {{ $value }} satoshis.
           runbook: docs/operations.md#empty-anchor-wallet
 
+      - alert: PinchainRulesVersionOutdated
+        expr: pinchain_rules_version < pinchain_max_rules_version and pinchain_ready == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The network runs rules version {{ $value }}, and keeps the bugs that later versions fix.
+          runbook: docs/operations.md#outdated-rules-version
+
       - alert: PinchainAnchorConflict
         expr: pinchain_anchor_conflicts > 0
         labels: { severity: critical }

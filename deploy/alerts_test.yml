@@ -24,6 +24,21 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
 
+  - name: a network that has not activated its program's rules fires
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_ready{instance="old"}', values: 1x70 }
+      - { series: 'pinchain_rules_version{instance="old"}', values: 3x70 }
+      - { series: 'pinchain_max_rules_version{instance="old"}', values: 4x70 }
+      - { series: 'pinchain_ready{instance="activated"}', values: 1x70 }
+      - { series: 'pinchain_rules_version{instance="activated"}', values: 3x30 4x39 }
+      - { series: 'pinchain_max_rules_version{instance="activated"}', values: 4x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="PinchainRulesVersionOutdated",instance="old"}', value: 1 }
+
   - name: only a series of unplanned leader changes fires
     interval: 1m
     input_series:

@@ -53,6 +53,8 @@ type NodeStatus struct {
 	// Epoch numbers the validator set to which all validator indexes refer.
 	Epoch        uint32 `json:"epoch"`
 	RulesVersion uint32 `json:"rulesVersion"`
+	// MaxRulesVersion is the highest version that the node's program implements. A network below it keeps the bugs that it fixes.
+	MaxRulesVersion uint32 `json:"maxRulesVersion"`
 	// Syncing means that the node refuses reads, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`
@@ -99,6 +101,10 @@ func (s NodeStatus) IsCertifiedKnown() bool { return !s.Syncing || s.CertifiedHe
 
 // IsSuperfinalKnown reports whether SuperfinalHeight and AnchoredHeight describe the chain.
 func (s NodeStatus) IsSuperfinalKnown() bool { return !s.Syncing || s.SuperfinalHeight > 0 }
+
+// IsObserverTipKnown reports whether ObserverTip and the balance of the anchor wallet describe the external chain.
+// After a start, the tip is the external genesis block until a peer has named a chain.
+func (s NodeStatus) IsObserverTipKnown() bool { return !s.Syncing || s.ObserverTip.Height > 0 }
 
 // ValidatorActivity is what a node has seen of one validator since its own start. A height is 0 if it saw none.
 type ValidatorActivity struct {
@@ -209,6 +215,8 @@ type Anchor struct {
 	BlockHash   common.Hash `json:"blockHash"`
 	Outpoint
 	ExternalHeight uint32 `json:"externalHeight"`
+	// PinHeight is the height of the pin in the local block that recorded the anchor.
+	PinHeight uint32 `json:"pinHeight"`
 	// Orphaned means that a deep reorg removed the anchor. Its block stays superfinal.
 	Orphaned bool `json:"orphaned"`
 }

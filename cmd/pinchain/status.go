@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -20,6 +21,8 @@ const statusTimeout = 10 * time.Second
 
 func init() { subcommands = append(subcommands, newStatusCommand()) }
 
+const defaultConfigPath = "node.toml"
+
 func newStatusCommand() *cobra.Command {
 	var url, configPath string
 	var isJSON bool
@@ -28,6 +31,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show a running node's heights, leader, pin, peers and anchor wallet; fail unless it is ready",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if _, err := os.Stat(defaultConfigPath); err == nil && configPath == "" && !command.Flags().Changed("rpc") {
+				configPath = defaultConfigPath
+			}
 			if configPath != "" {
 				if url, err = readRPCURL(configPath); err != nil {
 					return err
@@ -50,7 +56,7 @@ func newStatusCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&url, "rpc", "http://"+rpc.DefaultListenAddress, "URL of the node")
-	flags.StringVar(&configPath, "config", "", "configuration file of a node on this machine, instead of --rpc")
+	flags.StringVar(&configPath, "config", "", "configuration file of a node on this machine, instead of --rpc (default: ./"+defaultConfigPath+" if it exists)")
 	flags.BoolVar(&isJSON, "json", false, "print the result of pin_getStatus")
 	command.MarkFlagsMutuallyExclusive("rpc", "config")
 	return command
@@ -116,6 +122,9 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	if status.RulesVersion > 0 { // A node of release 0.1.0 reports no epoch.
 		printRow("Epoch", "%d, rules version %d, quorum %d of %d", status.Epoch, status.RulesVersion, status.Quorum, status.ValidatorCount)
 	}
+	if status.RulesVersion < status.MaxRulesVersion {
+		printRow("Outdated rules", "version %d has known bugs; activate the fixes with `pinchain network propose FILE --rules-version %d`", status.RulesVersion, status.MaxRulesVersion)
+	}
 	otherValidatorCount := status.ValidatorCount
 	if status.ValidatorIndex >= 0 {
 		printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
@@ -133,13 +142,17 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	}
 	printRow("Blocks", "finalized %d, executed %d, certified %s", status.OrderedHeight, status.ExecutedHeight, formatIfKnown(status.IsCertifiedKnown(), "%d", status.CertifiedHeight))
 	printRow("Superfinal", "%s", formatIfKnown(status.IsSuperfinalKnown(), "%d (anchored %d)", status.SuperfinalHeight, status.AnchoredHeight))
-	printRow("External tip", "%d:%x (headers to %d)", status.ObserverTip.Height, status.ObserverTip.Hash[:], status.ObserverHeaderHeight)
+	printRow("External tip", "%s (headers to %d)", formatIfKnown(status.IsObserverTipKnown(), "%d:%x", status.ObserverTip.Height, status.ObserverTip.Hash[:]), status.ObserverHeaderHeight)
 	printRow("Pin", "%s", formatIfKnown(status.IsCertifiedKnown(), "%d:%x (reorg count %d)", status.Pin.Height, status.Pin.Hash[:], status.Pin.ReorgCount))
 	publisher := status.AnchorPublisher
+	balance := "balance unknown"
+	if status.IsObserverTipKnown() {
+		balance = fmt.Sprint(publisher.Balance, " satoshis")
+	}
 	if publisher.IsKeyReplaced {
-		printRow("Anchor wallet", "of a replaced key, %d satoshis: do not fund it, and once it is empty make the current key the key_file", publisher.Balance)
+		printRow("Anchor wallet", "of a replaced key, %s: do not fund it, and once it is empty make the current key the key_file", balance)
 	} else {
-		printRow("Anchor wallet", "%s, %d satoshis", publisher.Address, publisher.Balance)
+		printRow("Anchor wallet", "%s, %s", publisher.Address, balance)
 	}
 	printRow("Anchors", "%d published, %d confirming, %d skipped for lack of funds", publisher.PublishedCount, publisher.ConfirmingCount, publisher.UnfundedCount)
 	if publisher.Rejection != nil {

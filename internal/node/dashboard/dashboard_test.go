@@ -54,7 +54,7 @@ func (h handlerTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	return response.Result(), nil
 }
 
-func newTestHandler(t *testing.T, node any) http.Handler {
+func newTestHandler(t *testing.T, node any, edits ...func(*Config)) http.Handler {
 	network, methods := protocoltest.NewFixture(t, 1).Network, ethrpc.NewServer()
 	require.NoError(t, methods.RegisterName("pin", node))
 	require.NoError(t, methods.RegisterName("eth", node))
@@ -62,12 +62,16 @@ func newTestHandler(t *testing.T, node any) http.Handler {
 	require.NoError(t, err)
 	connection := client.NewClient(transport, nil)
 	t.Cleanup(connection.Close)
-	return NewHandler(Config{
+	config := Config{
 		Network: network, LendPath: filepath.Join(t.TempDir(), "lend.json"),
 		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now).ReadLatencies,
 		FetchPeerTips:      func(context.Context) []*headertree.Node { return make([]*headertree.Node, 1) },
 		ListConnectedPeers: func() []quorum.ValidatorIndex { return nil },
-	})
+	}
+	for _, edit := range edits {
+		edit(&config)
+	}
+	return NewHandler(config)
 }
 
 func getPage(handler http.Handler, path string) *httptest.ResponseRecorder {
@@ -92,7 +96,7 @@ func TestNodeIsReadOnlyOnRequestAndOnceForAllViewers(t *testing.T) {
 
 func TestNodeWithoutACertificateDrawsNoPin(t *testing.T) {
 	body := getPage(newTestHandler(t, &syncingNode{}), "/api/overview").Body.String()
-	require.Contains(t, body, `"isCertifiedKnown":false,"isSuperfinalKnown":false`)
+	require.Contains(t, body, `"isCertifiedKnown":false,"isSuperfinalKnown":false,"isObserverTipKnown":false`)
 	require.NotContains(t, body, `"confirmations":1`)
 }
 
@@ -106,6 +110,37 @@ func (nodeWithoutBlocks) GetAnchors(_, _ uint64) []pinapi.Anchor { return []pina
 func TestOverviewNeedsNeitherRecentBlocksNorAValidatorIndex(t *testing.T) {
 	response := getPage(newTestHandler(t, nodeWithoutBlocks{}), "/api/overview")
 	require.Regexp(t, `"state":"disconnected".*"throughputError":"[^"]*pin_getBlockSummaries`, response.Body.String())
+}
+
+// observingNode is validator 0 of 3.
+type observingNode struct {
+	nodeWithoutBlocks
+	tip atomic.Pointer[headertree.Node]
+}
+
+func (*observingNode) GetEpoch() pinapi.Epoch {
+	return pinapi.Epoch{Validators: make([]pinapi.Validator, 3)}
+}
+
+func (n *observingNode) GetStatus() pinapi.NodeStatus {
+	tip := n.tip.Load()
+	return pinapi.NodeStatus{ObserverTip: convertNode(tip), Pin: pinapi.Pin{ExternalBlock: convertNode(tip.Ancestor(tip.Height() - 3))}}
+}
+
+func TestBlocksDuringTheWaitForASilentPeerPutNoOtherPeerBehind(t *testing.T) {
+	var node observingNode
+	tree := newTestTree(t)
+	reportedTip := tree.extendBranch(tree.Genesis(), 10)
+	node.tip.Store(reportedTip)
+	handler := newTestHandler(t, &node, func(config *Config) {
+		config.Headers = tree.Tree
+		config.ListConnectedPeers = func() []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1, 2} }
+		config.FetchPeerTips = func(context.Context) []*headertree.Node {
+			node.tip.Store(tree.extendBranch(reportedTip, 5))
+			return []*headertree.Node{nil, reportedTip, nil}
+		}
+	})
+	require.Regexp(t, `"state":"following".*"state":"following".*"state":"unknown"`, getPage(handler, "/api/overview").Body.String())
 }
 
 // laggingNode never gets the confirmation of a quorum.

@@ -135,19 +135,16 @@ func (g *forkGraph) addBranch(tip *headertree.Node) {
 }
 
 // addAnchors finds the block of each anchor, whose record has only a height. An orphaned anchor is
-// attributed to the old pin of the first later deep reorg that removed that height.
-func (g *forkGraph) addAnchors(anchors []pinapi.Anchor, reorgs []pinapi.Reorg) {
+// on the chain of the pin before the reorg that removed it.
+func (g *forkGraph) addAnchors(anchors []pinapi.Anchor, reorgs *reorgHistory) {
 	for _, anchor := range anchors {
 		descendant := g.pin
 		if anchor.Orphaned {
-			index := slices.IndexFunc(reorgs, func(reorg pinapi.Reorg) bool {
-				return reorg.Deep && reorg.LocalHeight > anchor.LocalHeight &&
-					reorg.ForkPoint.Height < anchor.ExternalHeight && anchor.ExternalHeight <= reorg.OldPin.Height
-			})
-			if index < 0 {
+			reorg, isListed := reorgs.findOrphaningReorg(anchor)
+			if !isListed {
 				continue
 			}
-			descendant = g.getNode(reorgs[index].OldPin.Hash)
+			descendant = g.getNode(reorg.OldPin.Hash)
 		}
 		if descendant != nil && bitcoin.Height(anchor.ExternalHeight) <= descendant.Height() {
 			g.anchorByHash[descendant.Ancestor(bitcoin.Height(anchor.ExternalHeight)).Hash()] = &anchor

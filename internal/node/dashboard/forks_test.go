@@ -63,12 +63,37 @@ func TestOrphanedAnchorIsDrawnOnTheOldBranch(t *testing.T) {
 	tree := newTestTree(t)
 	fork := tree.extendBranch(tree.Genesis(), 5)
 	oldPin, newPin := tree.extendBranch(fork, 8), tree.extendBranch(fork, 9)
-	anchors := []pinapi.Anchor{{LocalHeight: 40, ExternalHeight: 6, Orphaned: true}, {LocalHeight: 41, ExternalHeight: 6}}
+	anchors := []pinapi.Anchor{{LocalHeight: 40, ExternalHeight: 6, PinHeight: 11, Orphaned: true}, {LocalHeight: 41, ExternalHeight: 6}}
 	graph := newForkGraph(tree.Tree, convertNode(newPin), convertNode(newPin), nil)
-	graph.addAnchors(anchors, []pinapi.Reorg{{LocalHeight: 90, OldPin: convertNode(oldPin), ForkPoint: convertNode(fork), Deep: true}})
+	graph.addAnchors(anchors, &reorgHistory{latest: []pinapi.Reorg{{LocalHeight: 90, OldPin: convertNode(oldPin), ForkPoint: convertNode(fork), Deep: true}}})
 	branches := graph.listBranches()
 	require.Equal(t, block{convertNode(newPin.Ancestor(6)), 9, &anchors[1]}, branches[0].Blocks[6])
 	require.Equal(t, block{convertNode(oldPin.Ancestor(6)), 0, &anchors[0]}, branches[1].Blocks[0])
+}
+
+// Each branch mines the same anchor again, and the next deep reorg orphans it.
+func TestAnchorThatIsOrphanedRepeatedlyIsDrawnOnEachBranchThatHeldIt(t *testing.T) {
+	const branchCount = 2*maxListedReorgs + 3
+	tree := newTestTree(t)
+	fork := tree.extendBranch(tree.Genesis(), 5)
+	var history reorgHistory
+	var pins []*headertree.Node
+	var anchors []pinapi.Anchor
+	for index := range branchCount {
+		pin := tree.extendBranch(fork, 8+index)
+		if index > 0 {
+			history.addReorg(pinapi.Reorg{LocalHeight: uint64(90 + index), OldPin: convertNode(pins[index-1]), ForkPoint: convertNode(fork), Deep: true})
+		}
+		pins = append(pins, pin)
+		anchors = append(anchors, pinapi.Anchor{LocalHeight: 40, ExternalHeight: uint32(6 + index%2), PinHeight: uint32(pin.Height()), Orphaned: index < branchCount-1})
+	}
+	graph := newForkGraph(tree.Tree, convertNode(pins[branchCount-1]), convertNode(pins[branchCount-1]), nil)
+	graph.addAnchors(anchors, &history)
+	// The first two reorgs are no longer listed.
+	require.Len(t, graph.anchorByHash, branchCount-2)
+	for index := 2; index < branchCount; index++ {
+		require.Equal(t, &anchors[index], graph.anchorByHash[pins[index].Ancestor(bitcoin.Height(anchors[index].ExternalHeight)).Hash()], "branch %d", index)
+	}
 }
 
 // The page's layout relies on each of these properties.

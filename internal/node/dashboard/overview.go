@@ -25,12 +25,13 @@ type overview struct {
 	PinLag            uint32            `json:"pinLag"`
 	ConfirmationDepth uint32            `json:"confirmationDepth"`
 	Status            pinapi.NodeStatus `json:"status"`
-	// IsCertifiedKnown and IsSuperfinalKnown are the results of the methods of Status.
-	IsCertifiedKnown  bool              `json:"isCertifiedKnown"`
-	IsSuperfinalKnown bool              `json:"isSuperfinalKnown"`
-	Branches          []branch          `json:"branches"`
-	Validators        []validator       `json:"validators"`
-	Latencies         metrics.Latencies `json:"latencies"`
+	// IsCertifiedKnown, IsSuperfinalKnown and IsObserverTipKnown are the results of the methods of Status.
+	IsCertifiedKnown   bool              `json:"isCertifiedKnown"`
+	IsSuperfinalKnown  bool              `json:"isSuperfinalKnown"`
+	IsObserverTipKnown bool              `json:"isObserverTipKnown"`
+	Branches           []branch          `json:"branches"`
+	Validators         []validator       `json:"validators"`
+	Latencies          metrics.Latencies `json:"latencies"`
 	// Lending is zero while the node is syncing.
 	Lending lendingStatus `json:"lending"`
 	// Reorgs and Throughput are oldest first, and empty while the node is syncing.
@@ -48,11 +49,13 @@ type throughputSample struct {
 }
 
 func (s *server) buildOverview(ctx context.Context) (*overview, error) {
-	tips := s.FetchPeerTips(ctx) // First, because it can take a second.
 	status, err := s.Client.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
+	// Peers report their tips at once, but a silent one delays the result by a second. A status that was read
+	// after that wait would have a newer tip and pin than the peers that replied.
+	tips := s.FetchPeerTips(ctx)
 	epoch, err := s.Client.GetEpoch(ctx)
 	if err != nil {
 		return nil, err
@@ -72,7 +75,7 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 		Version: s.Version, ExternalNetwork: rules.Network, Quorum: status.Quorum,
 		PinLag: rules.PinLag, ConfirmationDepth: rules.ConfirmationDepth,
 		Status: status, Latencies: s.ReadLatencies(), Reorgs: []pinapi.Reorg{},
-		IsCertifiedKnown: status.IsCertifiedKnown(), IsSuperfinalKnown: status.IsSuperfinalKnown(),
+		IsCertifiedKnown: status.IsCertifiedKnown(), IsSuperfinalKnown: status.IsSuperfinalKnown(), IsObserverTipKnown: status.IsObserverTipKnown(),
 	}
 	if !result.IsCertifiedKnown {
 		result.Status.Pin = pinapi.Pin{} // No block has the zero hash, so none is drawn as pinned.
@@ -103,7 +106,7 @@ func (s *server) buildOverview(ctx context.Context) (*overview, error) {
 		tips[self] = s.Headers.Get(bitcoin.FromDisplayOrder(status.ObserverTip.Hash))
 	}
 	graph := newForkGraph(s.Headers, status.ObserverTip, result.Status.Pin.ExternalBlock, tips)
-	graph.addAnchors(anchors, result.Reorgs)
+	graph.addAnchors(anchors, &s.reorgs)
 	result.Branches = graph.listBranches()
 	result.Validators = graph.classifyValidators(names, tips, connected)
 	return result, nil

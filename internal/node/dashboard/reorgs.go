@@ -15,6 +15,8 @@ type reorgHistory struct {
 	readCount uint64
 	// olderDeep precedes latest. Both are oldest first.
 	olderDeep, latest []pinapi.Reorg
+	// droppedPinHeight is the height of the old pin of the last deep reorg that is no longer listed.
+	droppedPinHeight uint32
 }
 
 // listReorgs returns the latest of totalCount reorgs and the last deep ones before them, oldest first.
@@ -40,7 +42,24 @@ func (h *reorgHistory) addReorg(reorg pinapi.Reorg) {
 		return
 	}
 	if h.latest[0].Deep {
-		h.olderDeep = append(h.olderDeep[max(len(h.olderDeep)+1-maxListedReorgs, 0):], h.latest[0])
+		h.olderDeep = append(h.olderDeep, h.latest[0])
+	}
+	if len(h.olderDeep) > maxListedReorgs {
+		h.droppedPinHeight, h.olderDeep = h.olderDeep[0].OldPin.Height, h.olderDeep[1:]
 	}
 	h.latest = h.latest[1:]
+}
+
+// findOrphaningReorg returns the first reorg after the acceptance of anchor that forks below it, and false if that one
+// may no longer be listed. The pin's height rises with every move, so it orders anchors and reorgs.
+func (h *reorgHistory) findOrphaningReorg(anchor pinapi.Anchor) (pinapi.Reorg, bool) {
+	if anchor.PinHeight <= h.droppedPinHeight {
+		return pinapi.Reorg{}, false
+	}
+	for _, reorg := range slices.Concat(h.olderDeep, h.latest) {
+		if reorg.OldPin.Height >= anchor.PinHeight && reorg.ForkPoint.Height < anchor.ExternalHeight {
+			return reorg, true
+		}
+	}
+	return pinapi.Reorg{}, false
 }

@@ -101,6 +101,7 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge(output, "quorum_validators", status.Quorum, "Validators that make a quorum.")
 	sendGauge(output, "epoch", status.Epoch, "Epoch in which the node runs.")
 	sendGauge(output, "rules_version", status.RulesVersion, "Rules version of that epoch.")
+	sendGauge(output, "max_rules_version", status.MaxRulesVersion, "Highest rules version that this program implements.")
 	collectTerm(output, status)
 	publisher := status.AnchorPublisher
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")

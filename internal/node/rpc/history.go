@@ -112,6 +112,7 @@ func (s *Server) serveAnchors(ctx context.Context, firstIndex, count uint64,
 			BlockHash:      record.BlockHash,
 			Outpoint:       pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(record.Outpoint.Hash), Vout: record.Outpoint.Index},
 			ExternalHeight: uint32(record.ExternalHeight),
+			PinHeight:      uint32(record.PinHeight),
 			Orphaned:       record.IsOrphaned,
 		}
 	})

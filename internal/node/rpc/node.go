@@ -109,6 +109,7 @@ func (s *Server) readStatus(context.Context) (any, error) {
 		Quorum:               set.Quorum(),
 		Epoch:                uint32(set.Epoch()),
 		RulesVersion:         epoch.Network.GetRulesVersion(),
+		MaxRulesVersion:      protocol.GetMaxRulesVersion(),
 		Syncing:              isSyncing,
 		Late:                 config.Checkpoints.IsLagging(),
 		Sync:                 config.GetSyncStatus(),

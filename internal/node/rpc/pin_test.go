@@ -75,7 +75,7 @@ func (n *testNode) commitAnchor(parent *bitcointest.Block, blockHash common.Hash
 	payload.AnchorClaim = &protocol.AnchorClaim{Outpoint: bitcointest.GetOutpoint(transaction, 0), Script: script}
 	n.certifyBlock(n.executePayload(payload))
 	return pin, pinapi.Anchor{
-		LocalHeight: 1, BlockHash: blockHash, ExternalHeight: uint32(parent.Ref.Height) + 1,
+		LocalHeight: 1, BlockHash: blockHash, ExternalHeight: uint32(parent.Ref.Height) + 1, PinHeight: uint32(pin.Ref.Height),
 		Outpoint: pinapi.Outpoint{Txid: common.HexToHash(transaction.TxHash().String())},
 	}
 }

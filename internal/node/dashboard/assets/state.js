@@ -86,6 +86,9 @@ function listOtherWarnings({ status, throughputError }) {
   }
   if (status.externalPeerCount === 0) warnings.push("This node reaches none of its external peers.");
   if (status.anchorConflictCount > 0) warnings.push("A certified anchor contradicts this chain. See pin_getAnchorConflicts.");
+  if (status.rulesVersion < status.maxRulesVersion) {
+    warnings.push(`Rules version ${status.rulesVersion} has known bugs. Activate version ${status.maxRulesVersion} by a change.`);
+  }
   if (throughputError) warnings.push(`Throughput is not available: ${throughputError}`);
   return warnings;
 }
@@ -101,7 +104,7 @@ export function renderStates(states, otherWarnings = []) {
   setContent("warning", warnings.join("\n"));
   getElement("state").className = `badge ${severity}`;
   getElement("warning").hidden = warnings.length === 0;
-  getElement("overview").classList.toggle("stale", severity === "syncing" || severity === "failed");
+  document.body.classList.toggle("stale", severity === "syncing" || severity === "failed");
 }
 
 /** @param {Overview} overview */

@@ -50,6 +50,10 @@ export function renderTiles(overview, rates, receiptLatency) {
   const latencyNote =
     receiptLatency.median === undefined ? "no recent receipts" : `median ${formatDuration(receiptLatency.median)}`;
   const peerNote = formatCount(status.externalPeerCount, "external peer");
+  const tipValue = overview.isObserverTipKnown ? formatNumber(status.observerTip.height) : "unknown";
+  // A quorum had a tip at least pinLag above the pin.
+  const isObserverBehind = overview.isObserverTipKnown && overview.isCertifiedKnown && pinDistance < pinLag - maxPinDelay;
+  const isTipHighlighted = isObserverBehind || status.externalPeerCount === 0;
   setContent(
     "tiles",
     overview.isCertifiedKnown
@@ -61,7 +65,7 @@ export function renderTiles(overview, rates, receiptLatency) {
     overview.isCertifiedKnown
       ? createTile("Pin", formatNumber(status.pin.height), pinNote, isPinHighlighted)
       : createTile("Pin", "unknown", "until the first certificate"),
-    createTile("External tip", formatNumber(status.observerTip.height), peerNote, status.externalPeerCount === 0),
+    createTile("External tip", tipValue, isObserverBehind ? `behind the validators, ${peerNote}` : peerNote, isTipHighlighted),
     createTile("Transactions/s", formatNumber(rates.transactions), `${formatNumber(rates.queries)} queries/s`),
     createTile("Receipt p99", formatDuration(receiptLatency.p99), latencyNote),
   );

@@ -40,6 +40,8 @@
  * @property {number} validatorPeerCount
  * @property {number} externalPeerCount
  * @property {number} epoch
+ * @property {number} rulesVersion
+ * @property {number} maxRulesVersion
  * @property {number} [term]
  * @property {number} [leader]
  * @property {number} [nextLeader]
@@ -68,6 +70,7 @@
  * @property {NodeStatus} status
  * @property {boolean} isCertifiedKnown
  * @property {boolean} isSuperfinalKnown
+ * @property {boolean} isObserverTipKnown
  * @property {Branch[]} branches
  * @property {Validator[]} validators
  * @property {Latencies} latencies

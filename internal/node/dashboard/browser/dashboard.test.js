@@ -30,7 +30,7 @@ function findHexValue(text, digitCount) {
 
 /** @type {(page: Page) => Promise<Overview>} */
 async function fetchOverview(page) {
-  return (await page.request.get(`${page.url()}api/overview`)).json();
+  return (await page.request.get(new URL("api/overview", page.url()).href)).json();
 }
 
 /**
@@ -143,6 +143,22 @@ async function checkMissingReply(page) {
 }
 
 /** @type {PageTest} */
+async function checkOpenLookup(page) {
+  await checkLookup(page, "ab".repeat(32), "is in no finalized block");
+  await page.reload();
+  await waitForElement(page, "#lookup-result", "is in no finalized block");
+  await page.route("**/api/**", () => {});
+  await waitForElement(page, "#state.failed", "unreachable");
+  assert.notEqual(await page.locator("#lookup-result").evaluate((element) => getComputedStyle(element).opacity), "1");
+}
+
+/** @type {PageTest} */
+async function checkLatencyTableFits(page) {
+  await waitForElement(page, "#latency tr", /Verified to finalized[\d.]+ m?s/);
+  assert.ok(await page.locator("#latency").evaluate((element) => element.scrollWidth <= element.clientWidth), "the table is cut");
+}
+
+/** @type {PageTest} */
 async function checkUnknownValues(page) {
   const overview = await fetchOverview(page);
   await page.route("**/api/overview", (route) => route.fulfill({ json: overview }));
@@ -154,10 +170,14 @@ async function checkUnknownValues(page) {
   await waitForElement(page, ".tile.highlighted", "on another branch than the tip");
   await waitForElement(page, "#validators .trailing", "1 of 4validator-3");
   await waitForElement(page, "#leader", "in this epoch");
-  Object.assign(overview, { isCertifiedKnown: false, isSuperfinalKnown: false });
+  overview.status.observerTip.height = overview.status.pin.height;
+  await waitForElement(page, ".tile.highlighted", /External tip.*behind the validators/);
+  overview.status.maxRulesVersion++;
+  await waitForElement(page, "#warning", `Activate version ${overview.status.maxRulesVersion}`);
+  Object.assign(overview, { isCertifiedKnown: false, isSuperfinalKnown: false, isObserverTipKnown: false });
   Object.assign(overview.status, { syncing: true, certifiedHeight: 0, superfinalHeight: 0, orderedHeight: 90 });
   Object.assign(overview.status.sync, { state: "syncing", stage: "waiting" });
-  await waitForElement(page, "#tiles", /Finalized block90.*Superfinal blockunknown.*Pinunknown/);
+  await waitForElement(page, "#tiles", /Finalized block90.*Superfinal blockunknown.*Pinunknown.*External tipunknown/);
   await waitForElement(page, "#state", "waiting");
 }
 
@@ -327,6 +347,8 @@ test("the dashboard of a devnet", async (context) => {
   await runSubtest("shows the tip, the pin, anchors and heights", checkHealthyNetwork);
   await runSubtest("looks up transactions, outputs and loans, and updates an open result", checkLookups);
   await runSubtest("never shows an earlier result under a new query", checkSlowLookup);
+  await runSubtest("repeats a lookup after a reload, and dims it while the node is unreachable", checkOpenLookup);
+  await runSubtest("shows every latency at 320 px", checkLatencyTableFits, { viewport: { width: 320, height: 640 } });
   await runSubtest("names each state in which the node is behind", checkRareStates);
   await runSubtest("shows no value that the node does not know", checkUnknownValues);
   await runSubtest("is not green while a reply is overdue", checkMissingReply);
