@@ -85,6 +85,12 @@ func (e *Engine) ListActivity() []consensus.Activity {
 	return make([]consensus.Activity, e.config.Network.ValidatorSet.Size())
 }
 
+// WatchVotedHeight implements consensus.Engine. CometBFT precommits only the child of the last delivered payload.
+func (e *Engine) WatchVotedHeight() (consensus.VotedHeight, <-chan struct{}) {
+	height, _ := e.config.Application.LastDelivered()
+	return consensus.VotedHeight{Height: height + 1, IsKnown: true}, nil
+}
+
 // ListEvidence implements consensus.Engine, and always fails.
 func (e *Engine) ListEvidence() ([]consensus.Evidence, error) {
 	return nil, errkind.Unavailablef("the CometBFT engine records no evidence")

@@ -51,8 +51,19 @@ type Engine interface {
 	ListEvidence() ([]Evidence, error)
 	// ListActivity returns an element for each validator. It is safe for concurrent use.
 	ListActivity() []Activity
+	// WatchVotedHeight is safe for concurrent use, and never blocks. The channel is closed when the result changes.
+	WatchVotedHeight() (VotedHeight, <-chan struct{})
 	// Close releases the engine's storage, after Run and all other calls have returned.
 	Close() error
+}
+
+// VotedHeight bounds the finalize votes that a validator has sent, also before a restart.
+type VotedHeight struct {
+	// Height counts from the genesis. No finalization that has the validator's vote is above it, and consensus reaches it
+	// unless the epoch ends.
+	Height protocol.Height
+	// IsKnown is false until the validator may vote.
+	IsKnown bool
 }
 
 // Cause is a reason to end a term.

@@ -68,6 +68,7 @@ type Engine struct {
 	hasLostVotes, hasLostData bool
 	// deliveredHeight is 0 until the first delivery.
 	deliveredHeight watch.Value[protocol.Height]
+	votedHeight     watch.Value[consensus.VotedHeight]
 }
 
 var _ consensus.Engine = (*Engine)(nil)

@@ -142,5 +142,10 @@ func (f *Follower) ListActivity() []consensus.Activity {
 	return make([]consensus.Activity, f.config.Network.ValidatorSet.Size())
 }
 
+// WatchVotedHeight implements consensus.Engine. A follower casts no votes.
+func (*Follower) WatchVotedHeight() (consensus.VotedHeight, <-chan struct{}) {
+	return consensus.VotedHeight{}, nil
+}
+
 // Close implements consensus.Engine.
 func (*Follower) Close() error { return nil }

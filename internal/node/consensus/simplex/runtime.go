@@ -126,7 +126,9 @@ func (r *runtime) runMachine(ctx context.Context, machine *Machine) error {
 	start, timer := time.Now(), time.NewTimer(0)
 	defer timer.Stop()
 	stepMachine := func(event Event) {
-		for _, effect := range machine.Step(time.Since(start), event) {
+		effects := machine.Step(time.Since(start), event)
+		r.publishVotedHeight(machine)
+		for _, effect := range effects {
 			r.performEffect(effect)
 		}
 	}
