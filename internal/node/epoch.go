@@ -13,15 +13,14 @@ import (
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
-	"github.com/pinchain/pinchain/internal/node/duty"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/networktime"
-	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/node/statesync"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -41,8 +40,7 @@ type epoch struct {
 	tips       *peertips.Exchange
 
 	pins        *pin.Service
-	duties      *duty.Tracker
-	application consensus.Application
+	ordering    transactionpath.Ordering
 	engine      consensus.Engine
 	checkpoints *checkpoint.Tracker
 	changes     *epochs.Service
@@ -64,7 +62,7 @@ func (v *validator) enterLatestEpoch() error {
 		return fmt.Errorf("epoch %d activated rules version %d at height %d, but this binary implements 1..%d: install a release that has it, and restart the node",
 			e.network.Epoch(), e.network.GetRulesVersion(), e.network.GetFirstHeight(), protocol.GetMaxRulesVersion())
 	}
-	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireCheckpoints, v.wireAnchoring, v.wireOrdering} {
+	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireTransactionPath, v.wireCheckpoints, v.wireAnchoring, v.wireOrdering} {
 		if err := step(e); err != nil {
 			return err
 		}
@@ -111,13 +109,30 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 	return nil
 }
 
+// wireTransactionPath builds the path and its pool in the first epoch. Both outlast it.
+func (v *validator) wireTransactionPath(e *epoch) error {
+	if v.pool == nil {
+		v.pool = mempool.New(mempool.Config{
+			Network: e.network, Self: e.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
+			NextLeaders:      func(count int) []quorum.ValidatorIndex { return v.getEpoch().engine.NextLeaders(count) },
+			GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
+		}, e.mesh, v.chain, v.transactions, func(config mempool.Config, environment mempool.Environment) *mempool.Machine {
+			path := transactionpath.New(config, environment)
+			v.path = path
+			return path.Machine
+		})
+	}
+	e.mesh.OnConnect(v.path.ObserveConnection)
+	return nil
+}
+
 func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	config := checkpoint.Config{
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		FetchCurrentHeight:   func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
-		ObserveNetworkHeight: v.backlog.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
+		ObserveNetworkHeight: v.path.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
 	}
 	var previousChanges *epochs.Service
 	if previous := v.getEpoch(); previous != nil {
@@ -165,31 +180,14 @@ func (v *validator) wireAnchoring(e *epoch) (err error) {
 }
 
 func (v *validator) wireOrdering(e *epoch) (err error) {
-	listNextLeaders := func(count int) []quorum.ValidatorIndex { return v.getEpoch().engine.NextLeaders(count) }
-	if v.pool == nil {
-		v.pool = mempool.New(mempool.Config{
-			Network: e.network, Self: e.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
-			NextLeaders:      listNextLeaders,
-			GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
-		}, e.mesh, v.chain, v.transactions)
-	}
-	e.mesh.OnConnect(v.pool.ObserveConnection)
 	e.syncer = v.newSyncer(e)
 	e.pins = pin.NewService(pin.Config{
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Observer: v.observer, Finalized: v.payloads.Last(), Logger: v.getLogger("pin"),
 	})
-	e.duties = duty.NewTracker(duty.Config{
-		Self: e.self, Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetTransactionWait: v.pool.GetInclusionWait, NextLeaders: listNextLeaders,
-		GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
+	e.ordering = v.path.NewOrdering(transactionpath.Epoch{
+		Network: e.network, Self: e.self, Log: v.payloads, Executor: measuredExecutor{v.chain, v.metrics},
+		Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetNetworkTime: e.clock.Now,
 	})
-	application := &ordering.Application{
-		Network: e.network, Log: v.payloads, Pins: e.pins, Anchors: e.anchors, Mempool: v.pool, Executor: measuredExecutor{v.chain, v.metrics}, Now: e.clock.Now,
-		ObserveProposal: e.duties.ObserveProposal, GetPendingChange: e.changes.GetPendingChange,
-	}
-	if !e.isFollower() {
-		application.Backlog = v.backlog
-	}
-	e.application = application
 	e.engine, err = v.hooks.NewEngine(v.getParts(e))
 	return err
 }

@@ -84,13 +84,12 @@ func (v *validator) getParts(e *epoch) Parts {
 	start := time.Now()
 	return Parts{
 		Config: v.config, Network: e.network, Keys: e.keys, Signer: e.signer, Mesh: e.mesh, Observer: v.observer,
-		Application: e.application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
-		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.duties.FindOldestDuty(time.Since(start)) },
-		IsUnfitToLead: v.readiness.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness,
+		Application: e.ordering.Application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
+		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.ordering.FindOldestDuty(time.Since(start)) },
+		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness,
 		ObserveLeaderChange: func() {
-			v.pool.ObserveLeaderChange()
 			current := e.engine.GetLeadership()
-			v.backlog.ObserveTerm(current.Term)
+			v.path.ObserveLeaders(current.Term)
 			v.metrics.ObserveLeadership(current)
 		},
 	}

@@ -22,10 +22,10 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
-	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -45,10 +45,10 @@ type validator struct {
 
 	observer     *observer.Observer
 	transactions *execution.TransactionCache
+	path         transactionpath.Path
 	pool         *mempool.Pool
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
-	backlog      *ordering.BacklogMeter
 	endAnchors   *endscan.Scanner
 	readiness    *readiness.Monitor
 	server       *rpc.Server
@@ -124,8 +124,8 @@ func (v *validator) openStores() (err error) {
 	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
 	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
 	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, errDerivedCorrupt)
-	v.backlog = ordering.NewBacklogMeter(v.config.Consensus.BlockInterval.Duration, time.Now)
-	v.transactions, executionConfig.ObserveExecution = executionConfig.Transactions, v.backlog.ObserveExecution
+	v.transactions = executionConfig.Transactions
+	executionConfig.ObserveExecution = func(payload *protocol.SealedPayload) func(bool) { return v.path.ObserveExecution(payload) }
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
 		return err

@@ -42,7 +42,7 @@ func (n *testNode) newPool(self int, mesh *p2p.Mesh, listNextLeaders func(int) [
 		Network: n.Network, Self: quorum.ValidatorIndex(self), BlockInterval: blockInterval, NextLeaders: listNextLeaders,
 		GetNetworkHeight: func() protocol.Height { return n.Chain.Head().Load().Height() },
 		Now:              time.Now, Logger: slog.New(slog.DiscardHandler),
-	}, mesh, n.Chain, n.Config.Transactions)
+	}, mesh, n.Chain, n.Config.Transactions, NewMachine)
 }
 
 func (n *testNode) resetPool() {

@@ -27,8 +27,8 @@ type Pool struct {
 	channels   atomic.Pointer[map[p2p.ChannelID]*p2p.Channel]
 }
 
-// New returns an empty pool. It opens channels, so it must precede mesh.Run.
-func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Pool {
+// New returns an empty pool around the result of newMachine. It opens channels, so it must precede mesh.Run.
+func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache, newMachine func(Config, Environment) *Machine) *Pool {
 	pool := &Pool{tickRequests: make(chan struct{}, 1)}
 	clientCores, peerCores := newCoreLimit(), newCoreLimit()
 	pool.recoveries = &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
@@ -39,7 +39,7 @@ func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *ex
 		peerCores.runCall(func() { decoded = transactions.DecodeBatch(encodings, hints) })
 		return decoded
 	}}
-	pool.Machine = NewMachine(config, Environment{
+	pool.Machine = newMachine(config, Environment{
 		Chain:               chain,
 		GetState:            func(height protocol.Height) (State, error) { return chain.GetState(height) },
 		FindSpeculatedState: func(payloadHash common.Hash) (State, bool) { return chain.FindSpeculatedState(payloadHash) },

@@ -287,10 +287,3 @@ func (m *Monitor) RecordStop() {
 	defer m.mutex.Unlock()
 	m.isStopped = true
 }
-
-// IsUnfitToLead reports whether this node executes so far behind the network that it cannot select transactions.
-func (m *Monitor) IsUnfitToLead() bool {
-	const maxLeaderLag = 2 * time.Second
-	heights := m.GetHeights()
-	return heights.Network > heights.Executed+m.CountBlocks(maxLeaderLag)
-}

@@ -125,7 +125,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		GetNetworkHeight: func() protocol.Height { return math.MaxUint64 },
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:              sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
-	}, mesh, node.Chain, node.Config.Transactions)
+	}, mesh, node.Chain, node.Config.Transactions, mempool.NewMachine)
 	node.finalized.Store(node.GetHeadPayload())
 	config := Config{
 		Now:      func() time.Time { return time.UnixMilli(1234) },
