@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -53,12 +54,24 @@ func (f *fakeServices) Speculate(payload *protocol.SealedPayload) {
 	f.speculated = append(f.speculated, payload.Height)
 }
 
-// newApplication returns an application whose clock is clockOffset after the genesis timestamp.
-func omitRulesVersion(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 }
+// omittedRulesVersion is that of a genesis file without rules_version, whose network runs protocol.RulesVersion.
+const omittedRulesVersion = 0
 
-func newApplication(t testing.TB, clockOffset time.Duration) (*Application, *fakeServices) {
-	// Only a genesis without rules_version has children of earlier rules.
-	network := protocoltest.NewFixture(t, 4, omitRulesVersion).Network
+var genesisRulesVersions = []uint32{omittedRulesVersion, protocol.CurrentRulesVersion}
+
+func setRulesVersion(rulesVersion uint32) func(*protocol.Genesis) {
+	return func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = rulesVersion }
+}
+
+func runForEachRulesVersion(t *testing.T, test func(t *testing.T, rulesVersion uint32)) {
+	for _, rulesVersion := range genesisRulesVersions {
+		t.Run(fmt.Sprint("rules_version=", rulesVersion), func(t *testing.T) { test(t, rulesVersion) })
+	}
+}
+
+// newApplication returns an application whose genesis has rulesVersion, and whose clock is clockOffset after the genesis timestamp.
+func newApplication(t testing.TB, rulesVersion uint32, clockOffset time.Duration) (*Application, *fakeServices) {
+	network := protocoltest.NewFixture(t, 4, setRulesVersion(rulesVersion)).Network
 	log, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
@@ -77,65 +90,74 @@ func encodeTransaction(t testing.TB, gas, dataBytes uint64) []byte {
 }
 
 func TestBuiltPayloadsAreValidWithAnyClockAndAnUnfinalizedParent(t *testing.T) {
-	for _, clockOffset := range []time.Duration{-time.Hour, 0, time.Hour} {
-		application, services := newApplication(t, clockOffset)
-		services.transactions = [][]byte{encodeTransaction(t, 21000, 0)}
-		chain := [][]byte{nil}
-		for index := range 2 {
-			payload, err := application.BuildPayload(t.Context(), chain[index])
-			require.NoError(t, err)
-			require.NoError(t, application.VerifyPayload(t.Context(), chain[index], payload))
-			chain = append(chain, payload)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		for _, clockOffset := range []time.Duration{-time.Hour, 0, time.Hour} {
+			application, services := newApplication(t, rulesVersion, clockOffset)
+			services.transactions = [][]byte{encodeTransaction(t, 21000, 0)}
+			chain := [][]byte{nil}
+			for index := range 2 {
+				payload, err := application.BuildPayload(t.Context(), chain[index])
+				require.NoError(t, err)
+				require.NoError(t, application.VerifyPayload(t.Context(), chain[index], payload))
+				chain = append(chain, payload)
+			}
+			require.NoError(t, application.DeliverPayload(t.Context(), chain[1]))
+			require.NoError(t, application.DeliverPayload(t.Context(), chain[2]))
+			height, last := application.LastDelivered()
+			require.EqualValues(t, 2, height)
+			require.Equal(t, chain[2], last)
+			require.Equal(t, []protocol.Height{1, 2}, slices.Compact(services.speculated))
+			require.Equal(t, []protocol.Height{1, 2}, services.finalized)
 		}
-		require.NoError(t, application.DeliverPayload(t.Context(), chain[1]))
-		require.NoError(t, application.DeliverPayload(t.Context(), chain[2]))
-		height, last := application.LastDelivered()
-		require.EqualValues(t, 2, height)
-		require.Equal(t, chain[2], last)
-		require.Equal(t, []protocol.Height{1, 2}, slices.Compact(services.speculated))
-		require.Equal(t, []protocol.Height{1, 2}, services.finalized)
-	}
+	})
 }
 
 func TestVerifyPayloadEnforcesHeaderRulesAndLimits(t *testing.T) {
-	application, services := newApplication(t, 0)
-	limits := application.Network.Limits
-	setTransactions := func(count, gas, dataBytes uint64) func(*protocol.Payload) {
-		return func(p *protocol.Payload) {
-			p.Transactions = slices.Repeat([][]byte{encodeTransaction(t, gas, dataBytes)}, int(count))
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		application, services := newApplication(t, rulesVersion, 0)
+		limits := application.Network.Limits
+		unmeteredError := errkind.ErrInvalid
+		if rulesVersion == omittedRulesVersion { // The parent has version 1 too, so the payload is valid, and gets no vote.
+			unmeteredError = errkind.ErrUnavailable
 		}
-	}
-	for name, test := range map[string]struct {
-		edit          func(*protocol.Payload)
-		expectedError error
-	}{
-		"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead - 1 }, nil},
-		"any declared gas": {setTransactions(2, math.MaxUint64, 0), nil},
-		"unmetered rules":  {func(p *protocol.Payload) { p.RulesVersion = 1 }, errkind.ErrUnavailable},
-		"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead }, errkind.ErrUnavailable},
-		"equal timestamp":  {func(p *protocol.Payload) { p.Timestamp-- }, errkind.ErrInvalid},
-		"rules version":    {func(p *protocol.Payload) { p.RulesVersion++ }, errkind.ErrInvalid},
-		"epoch":            {func(p *protocol.Payload) { p.Epoch++ }, errkind.ErrInvalid},
-		"next validators":  {func(p *protocol.Payload) { p.NextValidatorsHash[0]++ }, errkind.ErrInvalid},
-		"height":           {func(p *protocol.Payload) { p.Height++ }, errkind.ErrInvalid},
-		"parent hash":      {func(p *protocol.Payload) { p.ParentHash[0]++ }, errkind.ErrInvalid},
-		"bytes":            {setTransactions(2, 1, limits.TransactionBytes/2), errkind.ErrInvalid},
-		"count":            {setTransactions(limits.TransactionCount+1, 1, 0), errkind.ErrInvalid},
-		"no gas limit":     {func(p *protocol.Payload) { p.Transactions = [][]byte{{}} }, errkind.ErrInvalid},
-		"anchor script": {func(p *protocol.Payload) {
-			p.AnchorClaim = &protocol.AnchorClaim{Script: make([]byte, protocol.MaxAnchorScriptBytes+1)}
-		}, errkind.ErrInvalid},
-	} {
-		services.speculated = nil
-		payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1)
-		test.edit(payload)
-		require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload.Seal().Encoding), test.expectedError, name)
-		require.Equal(t, test.expectedError == nil, len(services.speculated) == 1, name)
-	}
+		setTransactions := func(count, gas, dataBytes uint64) func(*protocol.Payload) {
+			return func(p *protocol.Payload) {
+				p.Transactions = slices.Repeat([][]byte{encodeTransaction(t, gas, dataBytes)}, int(count))
+			}
+		}
+		for name, test := range map[string]struct {
+			edit          func(*protocol.Payload)
+			expectedError error
+		}{
+			"tolerated skew":   {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead - 1 }, nil},
+			"any declared gas": {setTransactions(2, math.MaxUint64, 0), nil},
+			"unmetered rules":  {func(p *protocol.Payload) { p.RulesVersion = 1 }, unmeteredError},
+			"future timestamp": {func(p *protocol.Payload) { p.Timestamp += maxTimestampLead }, errkind.ErrUnavailable},
+			"equal timestamp":  {func(p *protocol.Payload) { p.Timestamp-- }, errkind.ErrInvalid},
+			"rules version":    {func(p *protocol.Payload) { p.RulesVersion++ }, errkind.ErrInvalid},
+			"epoch":            {func(p *protocol.Payload) { p.Epoch++ }, errkind.ErrInvalid},
+			"next validators":  {func(p *protocol.Payload) { p.NextValidatorsHash[0]++ }, errkind.ErrInvalid},
+			"height":           {func(p *protocol.Payload) { p.Height++ }, errkind.ErrInvalid},
+			"parent hash":      {func(p *protocol.Payload) { p.ParentHash[0]++ }, errkind.ErrInvalid},
+			"bytes":            {setTransactions(2, 1, limits.TransactionBytes/2), errkind.ErrInvalid},
+			"count":            {setTransactions(limits.TransactionCount+1, 1, 0), errkind.ErrInvalid},
+			"no gas limit":     {func(p *protocol.Payload) { p.Transactions = [][]byte{{}} }, errkind.ErrInvalid},
+			"anchor script": {func(p *protocol.Payload) {
+				p.AnchorClaim = &protocol.AnchorClaim{Script: make([]byte, protocol.MaxAnchorScriptBytes+1)}
+			}, errkind.ErrInvalid},
+		} {
+			services.speculated = nil
+			payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1)
+			test.edit(payload)
+			require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload.Seal().Encoding), test.expectedError, name)
+			require.Equal(t, test.expectedError == nil, len(services.speculated) == 1, name)
+		}
+	})
 }
 
 func TestPayloadOfEarlierRulesIsValidWithoutAVoteUntilTheVersionRises(t *testing.T) {
-	application, _ := newApplication(t, 0)
+	// Only a genesis without rules_version has children of earlier rules.
+	application, _ := newApplication(t, omittedRulesVersion, 0)
 	verifyChild := func(parent *protocol.SealedPayload) error {
 		child := parent.NewChild(parent.Timestamp + 1)
 		child.RulesVersion = protocol.GenesisRulesVersion
@@ -147,21 +169,25 @@ func TestPayloadOfEarlierRulesIsValidWithoutAVoteUntilTheVersionRises(t *testing
 }
 
 func TestPinFailureStopsTheVoteAndTheDelivery(t *testing.T) {
-	application, services := newApplication(t, 0)
-	payload, err := application.BuildPayload(t.Context(), nil)
-	require.NoError(t, err)
-	services.pinErr = errors.New("injected failure")
-	require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload), services.pinErr)
-	require.ErrorIs(t, application.DeliverPayload(t.Context(), payload), services.pinErr)
-	height, _ := application.LastDelivered()
-	require.Zero(t, height)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		application, services := newApplication(t, rulesVersion, 0)
+		payload, err := application.BuildPayload(t.Context(), nil)
+		require.NoError(t, err)
+		services.pinErr = errors.New("injected failure")
+		require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, payload), services.pinErr)
+		require.ErrorIs(t, application.DeliverPayload(t.Context(), payload), services.pinErr)
+		height, _ := application.LastDelivered()
+		require.Zero(t, height)
+	})
 }
 
 func TestDeliveryVerifiesThePinOfAPayloadWithoutAnOwnVote(t *testing.T) {
-	application, services := newApplication(t, 0)
-	services.pinErr = errkind.ErrInvalid
-	payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
-	err := application.DeliverPayload(t.Context(), payload.Encoding)
-	require.ErrorIs(t, err, errkind.ErrInvalid)
-	require.ErrorContains(t, err, "verify the pin of payload 1")
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		application, services := newApplication(t, rulesVersion, 0)
+		services.pinErr = errkind.ErrInvalid
+		payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
+		err := application.DeliverPayload(t.Context(), payload.Encoding)
+		require.ErrorIs(t, err, errkind.ErrInvalid)
+		require.ErrorContains(t, err, "verify the pin of payload 1")
+	})
 }

@@ -47,9 +47,9 @@ func (e *fakeExecution) executePayloads(payloads []*protocol.SealedPayload, now 
 	}
 }
 
-func newBacklogHarness(t *testing.T, localBlockTime, networkBlockTime time.Duration) *backlogHarness {
+func newBacklogHarness(t *testing.T, rulesVersion uint32, localBlockTime, networkBlockTime time.Duration) *backlogHarness {
 	h := &backlogHarness{t: t, now: time.Unix(1, 0)}
-	h.Application, h.services = newApplication(t, 0)
+	h.Application, h.services = newApplication(t, rulesVersion, 0)
 	h.services.transactions, h.payloads = [][]byte{encodeTransaction(t, 21000, 0)}, []*protocol.SealedPayload{h.Network.GenesisPayload()}
 	h.Backlog = NewBacklogMeter(testBlockInterval, func() time.Time { return h.now })
 	h.localExecution = fakeExecution{blockTime: localBlockTime, observe: h.Backlog.ObserveExecution}
@@ -93,68 +93,80 @@ func (h *backlogHarness) checkBacklogOfFaultyLeader(t testing.TB) {
 }
 
 func TestVotersBoundAFaultyLeadersBacklogOnSlowMachines(t *testing.T) {
-	knownbug.ExpectFailure(t, "backlog of blocks", newBacklogHarness(t, time.Second, time.Second).checkBacklogOfFaultyLeader)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		knownbug.ExpectFailure(t, "backlog of blocks", newBacklogHarness(t, rulesVersion, time.Second, time.Second).checkBacklogOfFaultyLeader)
+	})
 }
 
 func TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog(t *testing.T) {
-	for _, blockTime := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
-		h := newBacklogHarness(t, blockTime, blockTime)
-		h.checkBacklogOfFaultyLeader(t)
-		filledCount, withheldCount := h.runLeader(5*time.Second, false)
-		require.Zero(t, withheldCount, "votes withheld from the honest successor")
-		require.Positive(t, filledCount)
-	}
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		for _, blockTime := range []time.Duration{200 * time.Millisecond, 300 * time.Millisecond, 600 * time.Millisecond} {
+			h := newBacklogHarness(t, rulesVersion, blockTime, blockTime)
+			h.checkBacklogOfFaultyLeader(t)
+			filledCount, withheldCount := h.runLeader(5*time.Second, false)
+			require.Zero(t, withheldCount, "votes withheld from the honest successor")
+			require.Positive(t, filledCount)
+		}
+	})
 }
 
 // The successor may have executed the costly blocks earlier than this validator, so it proposes transactions at once.
 func TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted(t *testing.T) {
-	const costlyTime, ordinaryTime = time.Second, 2 * testBlockInterval
-	for term, expectsWithheldVotes := range []bool{true, false} {
-		h := newBacklogHarness(t, costlyTime, costlyTime)
-		costlyCount, _ := h.runLeader(costlyTime, true)
-		h.Backlog.ObserveTerm(uint64(term))
-		for h.peerNetwork.executedHeight < costlyCount {
-			h.runLeader(testBlockInterval, false)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		const costlyTime, ordinaryTime = time.Second, 2 * testBlockInterval
+		for term, expectsWithheldVotes := range []bool{true, false} {
+			h := newBacklogHarness(t, rulesVersion, costlyTime, costlyTime)
+			costlyCount, _ := h.runLeader(costlyTime, true)
+			h.Backlog.ObserveTerm(uint64(term))
+			for h.peerNetwork.executedHeight < costlyCount {
+				h.runLeader(testBlockInterval, false)
+			}
+			h.localExecution.blockTime, h.peerNetwork.blockTime = ordinaryTime, ordinaryTime
+			_, withheldCount := h.runLeader(spanLifetime, true)
+			require.Equal(t, expectsWithheldVotes, withheldCount > 0, "%d votes withheld in term %d", withheldCount, term)
 		}
-		h.localExecution.blockTime, h.peerNetwork.blockTime = ordinaryTime, ordinaryTime
-		_, withheldCount := h.runLeader(spanLifetime, true)
-		require.Equal(t, expectsWithheldVotes, withheldCount > 0, "%d votes withheld in term %d", withheldCount, term)
-	}
+	})
 }
 
 // The backlog is the lower of two measurements, so each must forget the earlier term by itself.
 func TestCostlyBlocksOfAnEarlierTermDoNotConfirmOneSlowMeasurement(t *testing.T) {
-	const costlyTime = time.Second
-	for _, isLocalSlow := range []bool{true, false} {
-		h := newBacklogHarness(t, costlyTime, costlyTime)
-		h.runLeader(testBlockInterval, true)
-		h.Backlog.ObserveTerm(1)
-		if h.now = h.now.Add(costlyTime); isLocalSlow {
-			h.peerNetwork.blockTime = 2 * testBlockInterval
-		} else {
-			h.localExecution.blockTime = 2 * testBlockInterval
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		const costlyTime = time.Second
+		for _, isLocalSlow := range []bool{true, false} {
+			h := newBacklogHarness(t, rulesVersion, costlyTime, costlyTime)
+			h.runLeader(testBlockInterval, true)
+			h.Backlog.ObserveTerm(1)
+			if h.now = h.now.Add(costlyTime); isLocalSlow {
+				h.peerNetwork.blockTime = 2 * testBlockInterval
+			} else {
+				h.localExecution.blockTime = 2 * testBlockInterval
+			}
+			_, withheldCount := h.runLeader(spanLifetime, true)
+			require.Zero(t, withheldCount, "votes withheld with isLocalSlow=%t", isLocalSlow)
 		}
-		_, withheldCount := h.runLeader(spanLifetime, true)
-		require.Zero(t, withheldCount, "votes withheld with isLocalSlow=%t", isLocalSlow)
-	}
+	})
 }
 
 func TestHonestLeaderKeepsASlowNetworkBusyWithoutLosingVotes(t *testing.T) {
-	const blockTime, duration = 500 * time.Millisecond, 20 * time.Second
-	filledCount, withheldCount := newBacklogHarness(t, blockTime, blockTime).runLeader(duration, false)
-	require.Zero(t, withheldCount)
-	require.GreaterOrEqual(t, filledCount, int(duration/blockTime))
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		const blockTime, duration = 500 * time.Millisecond, 20 * time.Second
+		filledCount, withheldCount := newBacklogHarness(t, rulesVersion, blockTime, blockTime).runLeader(duration, false)
+		require.Zero(t, withheldCount)
+		require.GreaterOrEqual(t, filledCount, int(duration/blockTime))
+	})
 }
 
 func TestBacklogNeedsBothLocalAndNetworkEvidence(t *testing.T) {
-	for name, blockTimes := range map[string][2]time.Duration{
-		"only this validator is slow":     {time.Minute, testBlockInterval},
-		"only checkpoint votes are late":  {testBlockInterval, time.Minute},
-		"all keep up with the block rate": {testBlockInterval, testBlockInterval},
-	} {
-		for _, isFaulty := range []bool{false, true} {
-			filledCount, _ := newBacklogHarness(t, blockTimes[0], blockTimes[1]).runLeader(2*maxPendingPayloads*testBlockInterval, isFaulty)
-			require.Equal(t, 2*maxPendingPayloads, filledCount, name)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		for name, blockTimes := range map[string][2]time.Duration{
+			"only this validator is slow":     {time.Minute, testBlockInterval},
+			"only checkpoint votes are late":  {testBlockInterval, time.Minute},
+			"all keep up with the block rate": {testBlockInterval, testBlockInterval},
+		} {
+			for _, isFaulty := range []bool{false, true} {
+				filledCount, _ := newBacklogHarness(t, rulesVersion, blockTimes[0], blockTimes[1]).runLeader(2*maxPendingPayloads*testBlockInterval, isFaulty)
+				require.Equal(t, 2*maxPendingPayloads, filledCount, name)
+			}
 		}
-	}
+	})
 }

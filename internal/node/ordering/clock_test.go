@@ -39,19 +39,21 @@ func TestGetVoteDelayAppliesBothBounds(t *testing.T) {
 }
 
 func TestOldPayloadWithTransactionsGetsNoVoteButIsDelivered(t *testing.T) {
-	application, services := newApplication(t, 24*time.Hour)
-	payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1)
-	payload.Transactions = [][]byte{encodeTransaction(t, 21000, 0)}
-	encoding := payload.Seal().Encoding
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		application, services := newApplication(t, rulesVersion, 24*time.Hour)
+		payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1)
+		payload.Transactions = [][]byte{encodeTransaction(t, 21000, 0)}
+		encoding := payload.Seal().Encoding
 
-	err := application.VerifyPayload(t.Context(), nil, encoding)
-	require.Equal(t, &consensus.ClockError{IsStale: true}, err)
-	require.ErrorIs(t, err, errkind.ErrUnavailable)
-	require.NotErrorIs(t, err, errkind.ErrInvalid)
-	require.Empty(t, services.speculated)
+		err := application.VerifyPayload(t.Context(), nil, encoding)
+		require.Equal(t, &consensus.ClockError{IsStale: true}, err)
+		require.ErrorIs(t, err, errkind.ErrUnavailable)
+		require.NotErrorIs(t, err, errkind.ErrInvalid)
+		require.Empty(t, services.speculated)
 
-	services.pinErr = errkind.ErrInvalid
-	require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, encoding), errkind.ErrInvalid, "a ClockError implies validity")
-	services.pinErr = nil
-	require.NoError(t, application.DeliverPayload(t.Context(), encoding))
+		services.pinErr = errkind.ErrInvalid
+		require.ErrorIs(t, application.VerifyPayload(t.Context(), nil, encoding), errkind.ErrInvalid, "a ClockError implies validity")
+		services.pinErr = nil
+		require.NoError(t, application.DeliverPayload(t.Context(), encoding))
+	})
 }

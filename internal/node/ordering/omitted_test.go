@@ -24,9 +24,11 @@ func (p *fetchingPins) VerifyPin(protocol.PayloadHeader, *protocol.Payload) erro
 }
 
 func TestDeliveryWaitsForOmittedHeaders(t *testing.T) {
-	application, services := newApplication(t, time.Second)
-	application.Pins = &fetchingPins{Pins: services}
-	payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
-	require.NoError(t, application.DeliverPayload(t.Context(), payload.Encoding))
-	require.Equal(t, payload.Hash, application.Log.Last().Load().Hash)
+	runForEachRulesVersion(t, func(t *testing.T, rulesVersion uint32) {
+		application, services := newApplication(t, rulesVersion, time.Second)
+		application.Pins = &fetchingPins{Pins: services}
+		payload := application.Network.GenesisPayload().NewChild(application.Network.Timestamp + 1).Seal()
+		require.NoError(t, application.DeliverPayload(t.Context(), payload.Encoding))
+		require.Equal(t, payload.Hash, application.Log.Last().Load().Hash)
+	})
 }
