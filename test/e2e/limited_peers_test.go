@@ -38,12 +38,13 @@ func TestFirstSyncNamesAPrunedPeerAndStaysConnected(t *testing.T) {
 }
 
 func TestFirstAnchorPassesTheFeeFilterOfThePeer(t *testing.T) {
-	const satoshisPerVirtualByte = 25
+	// The peer's minimum may be up to a tenth above the fee filter that it sends.
+	const feeFilter, highestMinimum = 24_999, 27_500
 	runInParallel(t)
 	chain := startRegtestChain(t)
-	chain.peer.SetBehavior(peerstest.Behavior{FeeFilter: 1000 * satoshisPerVirtualByte})
+	chain.peer.SetBehavior(peerstest.Behavior{FeeFilter: feeFilter})
 	devnet := startDevnet(t, t.TempDir(), "--external-peer", chain.peer.Address(), "--validators", "1")
 	chain.validators = []*client.Client{devnet.dialValidator(0)}
 	chain.fundAddresses(100_000, externalAddressPattern.FindString(devnet.startOutput))
-	require.Equal(t, []int64{satoshisPerVirtualByte * anchorVirtualBytes}, chain.mineAnchors())
+	require.Equal(t, []int64{highestMinimum * anchorVirtualBytes / 1000}, chain.mineAnchors())
 }

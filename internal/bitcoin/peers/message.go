@@ -48,6 +48,7 @@ var messageTypes = map[string]messageType{
 	wire.CmdVersion:   {func() wire.Message { return new(wire.MsgVersion) }, userAgentOffset, 1},
 	wire.CmdHeaders:   {func() wire.Message { return new(wire.MsgHeaders) }, 0, wire.MaxBlockHeaderPayload + 1},
 	wire.CmdInv:       {func() wire.Message { return new(wire.MsgInv) }, 0, inventoryBytes},
+	wire.CmdGetData:   {func() wire.Message { return new(wire.MsgGetData) }, 0, inventoryBytes},
 	wire.CmdNotFound:  {func() wire.Message { return new(wire.MsgNotFound) }, 0, inventoryBytes},
 	wire.CmdReject:    {newMessage: func() wire.Message { return new(boundedReject) }},
 	wire.CmdVerAck:    {newMessage: func() wire.Message { return new(wire.MsgVerAck) }},

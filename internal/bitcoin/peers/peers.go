@@ -1,7 +1,7 @@
 // Package peers speaks the Bitcoin peer protocol with a fixed list of external nodes. It keeps each
-// connection open, polls for headers, requests bodies and broadcasts transactions.
+// connection open, polls for headers, requests bodies and relays transactions.
 //
-// It dials no address that is not configured, and stores nothing: a Handler judges what arrives.
+// It dials no address that is not configured, and writes nothing to disk: a Handler judges what arrives.
 package peers
 
 import (
@@ -23,7 +23,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const (
@@ -84,15 +83,8 @@ type Config struct {
 type Set struct {
 	config     Config
 	peers      []*peer
+	relayPool  relayPool
 	rejections chan Rejection
-}
-
-// Rejection is an external peer's refusal of a broadcast transaction.
-type Rejection struct {
-	Txid chainhash.Hash
-	// Peer is the address of the peer.
-	Peer   string
-	Reason string
 }
 
 // peer is one configured external peer.
@@ -205,26 +197,11 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 }
 
 func (s *Set) newSession(c *connection) *session {
-	return &session{headerSync: headerSync{peer: c.peer, handler: s.config.Handler, getCurrentTime: s.getCurrentTime}, connection: c, rejections: s.rejections}
-}
-
-// BroadcastTransaction queues transaction for every connected peer that accepts transactions, and returns
-// errkind.ErrUnavailable if there is none. Success does not mean that a peer accepted it.
-func (s *Set) BroadcastTransaction(transaction *wire.MsgTx) error {
-	transaction = transaction.Copy()
-	queued := false
-	for _, p := range s.peers {
-		queued = s.GetStatus(p.id).RelaysTransactions && p.sendMessage(transaction) || queued
+	return &session{
+		headerSync: headerSync{peer: c.peer, handler: s.config.Handler, getCurrentTime: s.getCurrentTime},
+		connection: c, relayPool: &s.relayPool, rejections: s.rejections,
 	}
-	if !queued {
-		return errkind.Unavailablef("none of %d external peers is connected and accepts transactions (see -blocksonly)", len(s.peers))
-	}
-	return nil
 }
-
-// Rejections delivers the BIP 61 reject messages for transactions, to one reader. btcd sends
-// them; Bitcoin Core does not.
-func (s *Set) Rejections() <-chan Rejection { return s.rejections }
 
 func trySend[T any](queue chan<- T, item T) bool {
 	select {

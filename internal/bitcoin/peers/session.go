@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -24,7 +23,10 @@ var errLocalFailure = errors.New("local failure")
 type session struct {
 	headerSync
 	connection *connection
+	relayPool  *relayPool
 	rejections chan<- Rejection
+	// sendsRejectMessages is set once the peer has refused a transaction with a message.
+	sendsRejectMessages bool
 }
 
 // run returns the reason for which the connection ended.
@@ -83,11 +85,10 @@ func (s *session) handleMessage(ctx context.Context, message any) error {
 		s.peer.sendMessage(wire.NewMsgPong(message.Nonce))
 	case *wire.MsgFeeFilter:
 		s.peer.updateStatus(func(status *Status) { status.FeeFilter = max(message.MinFee, 0) })
+	case *wire.MsgGetData:
+		s.serveTransactions(message.InvList)
 	case *boundedReject:
-		if message.Cmd == wire.CmdTx {
-			reason := fmt.Sprintf("%s: %s", message.Code, message.Reason)
-			trySend(s.rejections, Rejection{Txid: message.Hash, Peer: s.peer.address, Reason: reason})
-		}
+		s.handleReject(message)
 	}
 	return nil
 }

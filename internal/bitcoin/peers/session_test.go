@@ -50,6 +50,7 @@ func newHarness(t *testing.T) *harness {
 	require.NoError(t, err)
 	h.peers[0].status = Status{RelaysTransactions: true}
 	h.session = h.newSession(newConnection(streamSocket{stream: &h.stream}, h.peers[0], testParams.Net))
+	h.session.connection.version = &wire.MsgVersion{UserAgent: "/Satoshi:29.0.0/"}
 	h.session.setConnection(h.session.connection)
 	h.session.pollHeaders()
 	return h
@@ -111,7 +112,8 @@ func FuzzSession(f *testing.F) {
 		wire.NewMsgVersion(&wire.NetAddress{}, &wire.NetAddress{}, 1, -1), wire.NewMsgPing(1), wire.NewMsgPong(1), wire.NewMsgFeeFilter(-1),
 		mineHeadersMessage(0), mineHeadersMessage(2), mineHeadersMessage(wire.MaxBlockHeadersPerMsg),
 		&wire.MsgHeaders{Headers: []*wire.BlockHeader{{PrevBlock: *testParams.GenesisHash, Timestamp: time.Unix(1, 0), Bits: 0xff7fffff}}},
-		&wire.MsgInv{InvList: inventory}, &wire.MsgNotFound{InvList: inventory}, testParams.GenesisBlock,
+		&wire.MsgInv{InvList: inventory}, &wire.MsgNotFound{InvList: inventory}, &wire.MsgGetData{InvList: inventory},
+		&wire.MsgGetData{InvList: slices.Repeat([]*wire.InvVect{{Type: wire.InvTypeWitnessTx}}, 4000)}, testParams.GenesisBlock,
 		wire.NewMsgReject(wire.CmdTx, wire.RejectDust, strings.Repeat("\x1b", 4000)),
 		wire.NewMsgReject(wire.CmdTx, wire.RejectDust, strings.Repeat("x", costtest.SeedFieldBytes)),
 	} {
@@ -160,7 +162,7 @@ func TestRepeatedFullHeadersMessageStartsNoSecondDownload(t *testing.T) {
 
 func TestMinFeeRateFollowsTheFeeFilterOfASyncedPeer(t *testing.T) {
 	h := newHarness(t)
-	for filter, expected := range map[int64]int64{25_000: 25_000, 9_170_997: 0} {
+	for filter, expected := range map[int64]int64{25_000: 27_501, 9_170_997: 0} {
 		h.receiveMessages(t, wire.NewMsgFeeFilter(filter))
 		require.Equal(t, expected, h.GetMinFeeRate())
 	}

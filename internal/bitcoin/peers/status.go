@@ -24,7 +24,8 @@ type Status struct {
 	IsPruned, ServesNoBlocks bool
 	// RelaysTransactions is the relay flag of BIP 37. Without it, Bitcoin Core disconnects the sender of a transaction.
 	RelaysTransactions bool
-	// FeeFilter is the lowest fee rate that the peer accepts (BIP 133), in satoshis per 1,000 virtual bytes.
+	// FeeFilter is the peer's last fee filter (BIP 133), in satoshis per 1,000 virtual bytes, or 0. btcd sends
+	// none, and neither does Bitcoin Core to a client with the forcerelay permission.
 	FeeFilter int64
 	// StartHeight is the height that the peer reported in the handshake.
 	StartHeight bitcoin.Height
@@ -53,8 +54,9 @@ func DescribePruning(block *headertree.Node) string {
 }
 
 // GetStatus returns the status of the peer with id.
-func (s *Set) GetStatus(id ID) Status {
-	p := s.peers[id]
+func (s *Set) GetStatus(id ID) Status { return s.peers[id].getStatus() }
+
+func (p *peer) getStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.status
@@ -94,17 +96,22 @@ func (s *Set) CheckSynced(id ID, tip *headertree.Node) error {
 	return nil
 }
 
-// GetMinFeeRate returns the lowest fee rate that some connected peer accepts, in satoshis per 1,000
-// virtual bytes, or 0 if no peer accepts transactions.
-func (s *Set) GetMinFeeRate() int64 {
-	lowest := int64(syncingFeeFilter)
-	for id := range ID(len(s.peers)) {
-		if status := s.GetStatus(id); status.RelaysTransactions {
-			lowest = min(lowest, status.FeeFilter)
-		}
-	}
-	if lowest == syncingFeeFilter {
+// GetMinFeeRate returns a fee rate that the peer accepts, in satoshis per 1,000 virtual bytes, or 0 if it has named none.
+// That exceeds FeeFilter, because Bitcoin Core usually rounds its minimum down to a step of a series that grows by a tenth.
+func (s Status) GetMinFeeRate() int64 {
+	if !s.RelaysTransactions || s.FeeFilter == 0 || s.FeeFilter >= syncingFeeFilter {
 		return 0
+	}
+	return (s.FeeFilter + 1) * 11 / 10
+}
+
+// GetMinFeeRate returns the lowest Status.GetMinFeeRate of the peers that have named one, or else 0.
+// A peer without a fee filter has a minimum too, so it does not lower the result.
+func (s *Set) GetMinFeeRate() (lowest int64) {
+	for _, p := range s.peers {
+		if rate := p.getStatus().GetMinFeeRate(); rate > 0 && (lowest == 0 || rate < lowest) {
+			lowest = rate
+		}
 	}
 	return lowest
 }
