@@ -89,12 +89,23 @@ func TestTransactionPaysForItsWorkAndFailsIfThatExceedsItsGasLimit(t *testing.T)
 
 func TestTransactionAfterOneThatTheMeterStoppedRunsToItsEnd(t *testing.T) {
 	t.Parallel()
-	w := newBLSMultiplicationLoop(t)
-	w.helperCode = program.New().Push(3).Op(vm.JUMP, vm.JUMPDEST, vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes()
-	h := newHarness(t, w, 1)
-	block := h.ExecuteBlock(nil, signCall(h, 0, target, 600_000, w.input), signCall(h, 1, helper, 30_000, nil))
-	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
-	require.Len(t, block.Receipts[1].Logs, 1)
+	loop := newBLSMultiplicationLoop(t)
+	helperCode := program.New().Push(3).Op(vm.JUMP, vm.JUMPDEST, vm.PUSH0, vm.PUSH0, vm.LOG0).Bytes()
+	for version := uint32(protocol.RulesVersion); version <= protocol.CurrentRulesVersion; version++ {
+		for gasLimit, code := range map[uint64][]byte{600_000: loop.code, 6_000_000: newHashSequence()} {
+			h := executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+				genesis.InitialRulesVersion = version
+				genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: target, Code: code}, protocol.Account{Address: helper, Nonce: 1, Code: helperCode})
+			})
+			h.Config.ThreadCount = 1
+			h.Reopen()
+			block := h.ExecuteBlock(nil, signCall(h, 0, target, gasLimit, loop.input), signCall(h, 1, helper, 30_000, nil))
+			require.Equal(t, version, block.Payload.RulesVersion)
+			require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status, "version %d, gas limit %d", version, gasLimit)
+			require.Len(t, block.Receipts, 2, "version %d, gas limit %d", version, gasLimit)
+			require.Len(t, block.Receipts[1].Logs, 1, "version %d, gas limit %d", version, gasLimit)
+		}
+	}
 }
 
 func TestCodeWithoutJumpsStopsAtTheMaximumSurcharge(t *testing.T) {
