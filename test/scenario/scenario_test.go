@@ -30,6 +30,9 @@ const (
 // minValidatorCounts has the scenarios that need more than 4 nodes.
 var minValidatorCounts = map[string]int{"epochs": 6}
 
+// minCoresPerValidator has the scenarios whose files ask for more than coresPerValidator.
+var minCoresPerValidator = map[string]float64{"failover": 4}
+
 func selectRate() int {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
 		return coreCount * ratePerCore
@@ -39,7 +42,7 @@ func selectRate() int {
 
 // runScenario requires that the scenario passes, which includes the evidence of each fault.
 func runScenario(t *testing.T, name string, validatorCount int, assignments ...string) {
-	coreCount := int(float64(validatorCount) * coresPerValidator)
+	coreCount := int(float64(validatorCount) * max(coresPerValidator, minCoresPerValidator[name]))
 	if selectRate() < fullRate {
 		validatorCount, coreCount = cmp.Or(minValidatorCounts[name], 4), runtime.GOMAXPROCS(0)
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -45,6 +46,9 @@ const (
 // reorg replaces the last Depth blocks. If the fault has a duration, the old branch returns at its end.
 type reorg struct {
 	Depth int `toml:"depth"`
+	// FromPinAt, unless nil, counts Depth from the pin that the network had at that time of the run, and not from
+	// the tip. The reorg then removes that pin however late the pin or the fault is.
+	FromPinAt *scenario.Duration `toml:"from_pin_at"`
 	// Length is powsim.ReorgRequest.ReplacementLength.
 	Length   int          `toml:"length"`
 	Payments orphanPolicy `toml:"payments"`
@@ -56,6 +60,9 @@ func (a *reorg) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 	fault.requireEvidence(pinnedBranchCount, 1)
 	if fault.Duration.Duration > 0 {
 		fault.requireEvidence(pinnedBranchCount, 2)
+	}
+	if a.FromPinAt != nil && (a.FromPinAt.Duration < 0 || a.FromPinAt.Duration > fault.At.Duration) {
+		return fmt.Errorf("from_pin_at is %s, expected 0s..%s, the time of the fault", a.FromPinAt, fault.At)
 	}
 	return cmp.Or(
 		scenario.CheckRange("depth", a.Depth, 1, maxReorgDepth), scenario.CheckRange("length", a.Length, 0, maxReorgDepth),
@@ -71,7 +78,16 @@ func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	if a.Anchors == dropped {
 		request.DropOrphaned |= ledger.Anchors
 	}
-	replaceBranch := func() (powsim.ReorgResult, error) { return run.Simulator.Reorg(ctx, request) }
+	replaceBranch := func() (powsim.ReorgResult, error) {
+		if a.FromPinAt != nil {
+			distance, err := run.countBlocksAbovePin(ctx, run.clock.Start.Add(a.FromPinAt.Duration))
+			if err != nil {
+				return powsim.ReorgResult{}, err
+			}
+			request.Depth += distance
+		}
+		return run.Simulator.Reorg(ctx, request)
+	}
 	result, err := run.observeReorg(ctx, replaceBranch, a.Payments)
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil || run.Duration.Duration == 0 {
 		return err
@@ -79,6 +95,33 @@ func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	restoreBranch := func() (powsim.ReorgResult, error) { return run.Simulator.RestoreBranch(ctx, result.OldTip.Hash) }
 	_, err = run.observeReorg(ctx, restoreBranch, remined)
 	return err
+}
+
+// countBlocksAbovePin returns the distance from the simulator's tip to the pin of the last local block before limit.
+func (r *faultRun) countBlocksAbovePin(ctx context.Context, limit time.Time) (int, error) {
+	var pin pinapi.Pin
+	err := r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, status pinapi.NodeStatus) error {
+		for end := status.CertifiedHeight + 1; end > 0; {
+			count := min(end, listPageLength)
+			end -= count
+			blocks, err := node.GetBlockSummaries(ctx, end, count)
+			if err != nil {
+				return err
+			}
+			for _, block := range slices.Backward(blocks) {
+				pin = block.Pin
+				if int64(block.TimestampMs) < limit.UnixMilli() {
+					return nil
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	simulator, err := r.Simulator.GetStatus(ctx)
+	return max(0, int(simulator.Tip.Height)-int(pin.Height)), err
 }
 
 // observeReorg counts what the local chain records from before inject until the pin has followed.
