@@ -20,6 +20,10 @@ type mempoolEntry struct {
 
 func (e mempoolEntry) getInput() wire.OutPoint { return e.TxIn[0].PreviousOutPoint }
 
+func (e mempoolEntry) paysRate(feeRate int64) bool {
+	return e.fee >= feeRate*mempool.GetTxVirtualSize(btcutil.NewTx(e.MsgTx))
+}
+
 // fakeMempool is the miners' mempool, with the replacement rule of BIP 125.
 type fakeMempool struct {
 	entries []mempoolEntry // parents first
@@ -27,6 +31,8 @@ type fakeMempool struct {
 	minMinedFee int64
 	// feeFilter is the fee rate that the peers advertise.
 	feeFilter int64
+	// minMinedFeeRate is the lowest rate that miners include, and minFeeRate the lowest that peers accept, per virtual byte.
+	minMinedFeeRate, minFeeRate int64
 	// refusal, unless nil, is the answer to every transaction.
 	refusal error
 }
@@ -34,6 +40,9 @@ type fakeMempool struct {
 func (m *fakeMempool) addEntry(entry mempoolEntry) error {
 	if m.refusal != nil {
 		return m.refusal
+	}
+	if !entry.paysRate(m.minFeeRate) {
+		return errors.New("mempool min fee not met")
 	}
 	var kept, replaced []mempoolEntry
 	requiredFee := mempool.GetTxVirtualSize(btcutil.NewTx(entry.MsgTx))
@@ -54,12 +63,18 @@ func (m *fakeMempool) addEntry(entry mempoolEntry) error {
 	return nil
 }
 
+// setMinFeeRate evicts the entries that pay less than feeRate.
+func (m *fakeMempool) setMinFeeRate(feeRate int64) {
+	m.minFeeRate = feeRate
+	m.entries = slices.DeleteFunc(m.entries, func(entry mempoolEntry) bool { return !entry.paysRate(feeRate) })
+}
+
 // takeEntries removes and returns the entries that miners include in a child of parent.
 func (m *fakeMempool) takeEntries(parent bitcoin.View) []mempoolEntry {
 	var taken []mempoolEntry
 	m.entries = slices.DeleteFunc(m.entries, func(entry mempoolEntry) bool {
 		input, _ := parent.GetOutput(entry.getInput())
-		if entry.fee >= m.minMinedFee && (input.Status == bitcoin.StatusUnspent || hasParentIn(taken, entry)) {
+		if entry.fee >= m.minMinedFee && entry.paysRate(m.minMinedFeeRate) && (input.Status == bitcoin.StatusUnspent || hasParentIn(taken, entry)) {
 			taken = append(taken, entry)
 			return true
 		}

@@ -18,23 +18,29 @@ const (
 	maxFeeDoublings = 30
 )
 
-// feeMarket estimates the fee that miners accept, from the mined anchors of all validators.
+// feeRate is in satoshis per 1,000 virtual bytes.
+type feeRate int64
+
+// computeFee rounds up, so that the fee reaches the rate.
+func (r feeRate) computeFee(virtualBytes int64) int64 { return (int64(r)*virtualBytes + 999) / 1000 }
+
+// feeMarket estimates the fee rate that miners accept, from the mined anchors of all validators.
 //
 // The estimate rises only after a block without an anchor, and then at most doubles. So neither the
 // one costly anchor that ends an outage nor a Byzantine validator that overpays sets the others' fees.
 type feeMarket struct {
-	fee int64
+	rate feeRate
 	// anchorHeight is Input.AnchorHeight at the last update.
 	anchorHeight bitcoin.Height
-	// samples are anchors with one input in the last scanned block, and lowestFee their lowest fee, or 0.
-	samples   []*wire.MsgTx
-	lowestFee int64
+	// samples are anchors in the last scanned block, and lowestRate their lowest fee rate, or 0.
+	samples    []*wire.MsgTx
+	lowestRate feeRate
 }
 
 func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 	m.samples = nil
 	for _, transaction := range block.Transactions {
-		if len(transaction.TxIn) != 1 || len(transaction.TxOut) != 2 || len(m.samples) == maxSampledAnchors {
+		if len(transaction.TxIn) > maxInputs || len(transaction.TxOut) != 2 || len(m.samples) == maxSampledAnchors {
 			continue
 		}
 		if _, isAnchor := codec.DecodeScript(transaction.TxOut[anchorVout].PkScript); isAnchor {
@@ -43,52 +49,62 @@ func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 	}
 }
 
-// readFees finds lowestFee. view contains the last scanned block.
+// readFees finds lowestRate. view contains the last scanned block.
 func (m *feeMarket) readFees(view bitcoin.View) error {
-	m.lowestFee = 0
+	m.lowestRate = 0
 	for _, transaction := range m.samples {
-		input, err := view.GetOutput(transaction.TxIn[0].PreviousOutPoint)
-		if err != nil {
-			return fmt.Errorf("read input of anchor %s: %w", transaction.TxHash(), err)
+		fee := -transaction.TxOut[anchorVout].Value - transaction.TxOut[changeVout].Value
+		for _, input := range transaction.TxIn {
+			spent, err := view.GetOutput(input.PreviousOutPoint)
+			if err != nil {
+				return fmt.Errorf("read input of anchor %s: %w", transaction.TxHash(), err)
+			}
+			fee += int64(spent.Value)
 		}
-		if fee := int64(input.Value) - transaction.TxOut[changeVout].Value; fee > 0 && (m.lowestFee == 0 || fee < m.lowestFee) {
-			m.lowestFee = fee
+		rate := feeRate(1000 * fee / countVirtualBytes(len(transaction.TxIn), len(transaction.TxOut[anchorVout].PkScript)))
+		if rate > 0 && (m.lowestRate == 0 || rate < m.lowestRate) {
+			m.lowestRate = rate
 		}
 	}
 	return nil
 }
 
-// computeMinFee returns the lowest fee of an anchor with one input that the settings and the peers allow.
-func (p *Publisher) computeMinFee(input Input) int64 {
-	rate := max(1000*p.config.Settings.MinFeeRate, input.PeerFeeRate)
-	return min((rate*p.wallet.countVirtualBytes(1)+999)/1000, p.config.Settings.MaxFee)
+// computeMinRate returns the lowest fee rate that the settings and the peers allow.
+func (p *Publisher) computeMinRate(input Input) feeRate {
+	return feeRate(max(1000*p.config.Settings.MinFeeRate, input.PeerFeeRate))
 }
 
-// computeBaseFee returns the fee of a new anchor with one input.
-func (p *Publisher) computeBaseFee(input Input) int64 {
-	return min(max(p.market.fee, p.computeMinFee(input)), p.config.Settings.MaxFee)
+// computeBaseRate returns the fee rate of a new anchor.
+func (p *Publisher) computeBaseRate(input Input) feeRate {
+	return max(p.market.rate, p.computeMinRate(input))
 }
 
-// updateMarketFee needs the last scanned block to be the tip.
-func (p *Publisher) updateMarketFee(input Input) {
+// computeCappedFee returns the fee of the next anchor at rate, or MaxFee if that is lower.
+func (p *Publisher) computeCappedFee(rate feeRate, inputCount int) int64 {
+	return min(rate.computeFee(countVirtualBytes(inputCount, p.anchorBytes)), p.config.Settings.MaxFee)
+}
+
+// updateMarketRate needs the last scanned block to be the tip.
+func (p *Publisher) updateMarketRate(input Input) {
 	market := &p.market
-	if input.AnchorHeight == p.tip.Height && input.AnchorHeight > market.anchorHeight && market.lowestFee > 0 {
-		limit := p.computeBaseFee(input)
+	if input.AnchorHeight == p.tip.Height && input.AnchorHeight > market.anchorHeight && market.lowestRate > 0 {
+		limit := p.computeBaseRate(input)
 		if input.AnchorHeight-market.anchorHeight > bitcoin.Height(p.config.Settings.IntervalBlocks) {
 			limit *= 2
 		}
-		market.fee = min(market.lowestFee, limit) * (marketDecayDivisor - 1) / marketDecayDivisor
+		market.rate = min(market.lowestRate, limit) * (marketDecayDivisor - 1) / marketDecayDivisor
 	}
 	market.anchorHeight = input.AnchorHeight
 }
 
-// computeFee returns the fee that the next version of this validator's anchor offers, if it has one input.
+// computeFee returns the fee that the next version of this validator's anchor offers, if it has inputCount inputs.
+// Every version offers at least the base fee, whatever the previous one paid.
 //
 // A replacement doubles the fee, and also outbids orphaned descendants, as BIP 125 requires. A signed
 // anchor cannot be revoked, so only the escalator exceeds twice the base fee. If the fee does not
 // rise, only a peer that lacks the previous version accepts the replacement.
-func (p *Publisher) computeFee(input Input) int64 {
-	baseFee := p.computeBaseFee(input)
+func (p *Publisher) computeFee(input Input, inputCount int) int64 {
+	baseFee := p.computeCappedFee(p.computeBaseRate(input), inputCount)
 	if p.pending == nil {
 		return baseFee
 	}
@@ -96,5 +112,5 @@ func (p *Publisher) computeFee(input Input) int64 {
 	if p.duty.isEscalator(input) {
 		limit <<= min(p.tip.Height-input.AnchorHeight, maxFeeDoublings)
 	}
-	return min(min(2*p.pending.fee, limit)+p.pending.descendantFees, p.config.Settings.MaxFee)
+	return min(max(baseFee, min(2*p.pending.fee, limit))+p.pending.descendantFees, p.config.Settings.MaxFee)
 }

@@ -7,6 +7,7 @@
 //   - A transaction is durable in the Store before it is sent.
 //   - At most one anchor is pending, that is, not mined on the live chain. All its versions spend the
 //     same first input, so only one can be mined, and it costs at most MaxFee however long miners ignore it.
+//   - Every version pays at least the base fee, or all that the wallet can, so only a lack of funds stops signing.
 //   - One validator at a time raises its fee above twice the market fee, which bounds the network's cost.
 //   - Only confirmed coins are spent.
 //   - The wallet file is a cache: the key and the retained external blocks are enough to resume.
@@ -100,6 +101,8 @@ type Publisher struct {
 	wallet wallet
 	duty   duty
 	market feeMarket
+	// anchorBytes is the length of the script that the next anchor has.
+	anchorBytes int
 
 	scannedHash       chainhash.Hash
 	unsavedBlockCount int
@@ -224,8 +227,8 @@ func (p *Publisher) Step(input Input) Effects {
 	input.Checkpoint = p.selectCheckpoint(input)
 	isSigned := false
 	if p.scannedHash == p.tip.Hash {
-		p.wallet.anchorBytes = len(p.encodeScript(input.Checkpoint))
-		p.updateMarketFee(input)
+		p.anchorBytes = len(p.encodeScript(input.Checkpoint))
+		p.updateMarketRate(input)
 		if input.RingSeed != p.duty.ringSeed {
 			p.duty.shuffleRing(input.RingSeed)
 		}
@@ -268,18 +271,18 @@ func (p *Publisher) isReplacementDue(input Input) bool {
 		return false
 	}
 	isOverdue := p.tip.Height >= p.pending.sentHeight+replacementBlocks
-	return p.pending.wasMined || isOverdue && p.computeFee(input) >= min(2*p.pending.fee, p.config.Settings.MaxFee)
+	return p.pending.wasMined || isOverdue && p.computeFee(input, len(p.pending.transaction.TxIn)) >= min(2*p.pending.fee, p.config.Settings.MaxFee)
 }
 
 // signAnchor makes an anchor of the newest checkpoint the pending one. It returns false if the
 // wallet cannot pay the lowest fee.
 func (p *Publisher) signAnchor(input Input) bool {
-	first, signedCount := p.wallet.selectOldestCoin(), &p.status.PublishedCount
+	first, signedCount := p.wallet.selectFirstCoin(p.computeFee(input, 1)), &p.status.PublishedCount
 	if p.pending != nil {
 		first, signedCount = p.wallet.getCoin(p.pending.getInput()), &p.status.ReplacedCount
 	}
-	coins, fee := p.wallet.fundAnchor(first, p.computeFee(input), p.config.Settings.MaxFee)
-	if fee < min(p.wallet.scaleFee(p.computeMinFee(input), len(coins)), p.config.Settings.MaxFee) {
+	coins, fee := p.wallet.fundAnchor(first, func(inputCount int) int64 { return p.computeFee(input, inputCount) })
+	if fee < p.computeCappedFee(p.computeMinRate(input), len(coins)) {
 		p.status.UnfundedCount++
 		if p.pending != nil {
 			p.pending.sentHeight, p.pending.wasMined = p.tip.Height, false // so that not every step retries

@@ -86,6 +86,23 @@ func TestRefusalByBtcdStandardnessIsRelayPolicy(t *testing.T) {
 	require.True(t, h.GetStatus().Rejection.IsRelayPolicy)
 }
 
+func TestReplacementPaysTheRateThatOtherValidatorsHaveFound(t *testing.T) {
+	h := newHarness(t)
+	h.mineAndStep(h.newFunding(coinValue))
+	firstFee := h.GetStatus().Pending.Fee
+	h.market.rate = feeRate(30 * 1000 * DefaultSettings().MinFeeRate)
+	h.mineAndStep()
+	require.Equal(t, 30*firstFee, h.GetStatus().Pending.Fee)
+}
+
+func TestReplacementOfSeveralInputsOnlyDoublesTheFee(t *testing.T) {
+	h := newHarness(t)
+	require.Len(t, h.mineAndStep(h.newFunding(950, 950, 950)).Send.Transaction.TxIn, 2)
+	firstFee := h.GetStatus().Pending.Fee
+	require.Len(t, h.mineAndStep().Send.Transaction.TxIn, 2)
+	require.Equal(t, 2*firstFee, h.GetStatus().Pending.Fee)
+}
+
 func TestOldestCoinIsSpentFirst(t *testing.T) {
 	h := newHarness(t)
 	funding := h.newFunding(coinValue, coinValue)

@@ -30,6 +30,11 @@ const (
 	minCoinValue = 546
 )
 
+// countVirtualBytes bounds the virtual size of an anchor transaction whose anchor script has anchorBytes.
+func countVirtualBytes(inputCount, anchorBytes int) int64 {
+	return int64(overheadVirtualBytes + anchorBytes + (inputCount-1)*inputVirtualBytes)
+}
+
 // WalletScript returns the P2WPKH output script that funds the anchors of publicKey.
 func WalletScript(publicKey *btcec.PublicKey) []byte {
 	return append([]byte{txscript.OP_0, txscript.OP_DATA_20}, hashPublicKey(publicKey)...)

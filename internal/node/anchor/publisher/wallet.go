@@ -38,9 +38,7 @@ type wallet struct {
 	script           []byte
 	codec            anchorscript.Codec
 	coinbaseMaturity uint32
-	// anchorBytes is the length of the script that the next anchor has.
-	anchorBytes int
-	coins       []coin
+	coins            []coin
 	// hasUnlistedCoins is set while maxUnspentCoins may have excluded a coin.
 	hasUnlistedCoins bool
 }
@@ -135,38 +133,30 @@ func (w *wallet) isSpendable(c coin) bool {
 	return c.atTip.Status == bitcoin.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
 }
 
-// selectOldestCoin returns the zero coin if none is spendable. The oldest is the least exposed to a reorg, and spending
-// in this order keeps all funds in recent blocks, where a scan finds them if the wallet file is lost.
-func (w *wallet) selectOldestCoin() (selected coin) {
-	for _, c := range w.coins {
-		if w.isSpendable(c) && (!w.isSpendable(selected) || c.atTip.Height < selected.atTip.Height) {
+// selectFirstCoin returns the oldest coin that pays fee and change alone, because the oldest is the least exposed to a reorg.
+// If none does, it returns the largest, or the zero coin. So small coins, which anyone can send, add no inputs while a large one exists.
+func (w *wallet) selectFirstCoin(fee int64) (selected coin) {
+	for _, c := range w.coins { // refreshCoins has sorted them
+		paysAlone := int64(c.atTip.Value) >= fee+minCoinValue
+		if w.isSpendable(c) && (!w.isSpendable(selected) || paysAlone && c.atTip.Height < selected.atTip.Height) {
 			selected = c
 		}
 	}
 	return selected
 }
 
-func (w *wallet) countVirtualBytes(inputCount int) int64 {
-	return int64(overheadVirtualBytes + w.anchorBytes + (inputCount-1)*inputVirtualBytes)
-}
-
-// scaleFee converts the fee of an anchor with one input to that of inputCount inputs at the same rate.
-func (w *wallet) scaleFee(fee int64, inputCount int) int64 {
-	return (fee*w.countVirtualBytes(inputCount)-1)/w.countVirtualBytes(1) + 1
-}
-
-// fundAnchor adds the largest coins to first until they pay the rate of singleInputFee, or maxFee,
-// and change. If they cannot, the returned fee is what they can pay, and may be negative.
-func (w *wallet) fundAnchor(first coin, singleInputFee, maxFee int64) (coins []coin, fee int64) {
-	coins, fee = []coin{first}, singleInputFee
-	available := int64(first.atTip.Value) - minCoinValue
+// fundAnchor adds the largest coins to first until they pay computeFee and change. It adds no coin that is worth less than
+// the fee of its input. If the coins do not suffice, the returned fee is what they can pay, and may be negative.
+func (w *wallet) fundAnchor(first coin, computeFee func(inputCount int) int64) (coins []coin, fee int64) {
+	coins, fee = []coin{first}, computeFee(1)
+	available, nextFee := int64(first.atTip.Value)-minCoinValue, computeFee(2)
 	for _, c := range w.coins { // refreshCoins has sorted them
 		if available >= fee || len(coins) == maxInputs {
 			break
 		}
-		nextFee := min(w.scaleFee(singleInputFee, len(coins)+1), maxFee)
 		if value := int64(c.atTip.Value); w.isSpendable(c) && c.outpoint != first.outpoint && value > nextFee-fee {
 			coins, fee, available = append(coins, c), nextFee, available+value
+			nextFee = computeFee(len(coins) + 1)
 		}
 	}
 	return coins, min(fee, available)
