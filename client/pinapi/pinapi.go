@@ -58,6 +58,8 @@ type NodeStatus struct {
 	// Syncing means that the node refuses reads, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`
+	// SyncingReason, if present, is the error with which the node refuses reads. It says what the node waits for.
+	SyncingReason string `json:"syncingReason,omitempty"`
 	// Late means that the node executes blocks after most validators, so its receipts are late.
 	Late bool `json:"late"`
 	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.

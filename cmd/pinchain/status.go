@@ -114,6 +114,9 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 		fmt.Fprintf(table, "%s\t%s\n", label, fmt.Sprintf(format, values...))
 	}
 	printRow("State", "%s", describeReadiness(status))
+	if status.SyncingReason != "" {
+		printRow("Reason", "%s", status.SyncingReason)
+	}
 	printRow("Stage", "%s", status.Sync)
 	if sync := status.Sync; sync.MissingBlockCount+sync.MissingBranchCount > 0 {
 		printRow("Missing history", "%d blocks, %d external branches", sync.MissingBlockCount, sync.MissingBranchCount)

@@ -49,7 +49,7 @@ type validator struct {
 	pool         *mempool.Pool
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
-	endAnchors   *endscan.Scanner
+	endAnchors   *endscan.Gate
 	readiness    *readiness.Monitor
 	server       *rpc.Server
 
@@ -136,8 +136,11 @@ func (v *validator) openStores() (err error) {
 	}
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
-	v.endAnchors, err = endscan.Open(endscan.Config{
-		Network: v.network, Observer: v.observer, Peers: v.config.External.Peers, FS: vfs.Default, Directory: v.config.DataDirectory, Logger: v.getLogger("epochs"),
+	v.endAnchors, err = endscan.OpenGate(endscan.GateConfig{
+		Config: endscan.Config{
+			Network: v.network, Observer: v.observer, Peers: v.config.External.Peers, FS: vfs.Default, Directory: v.config.DataDirectory, Logger: v.getLogger("epochs"),
+		},
+		IsAnswering: func() bool { return v.readiness.CheckCurrent() == nil },
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,6 +79,8 @@ func TestNetworkOnTestnet4AnswersAtItsPinAndNamesAStalePeer(t *testing.T) {
 	require.Contains(t, runFailingProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...), stalePeer)
 	runProgram(t, "pinchain", o.listGenesisArguments("--pin-height", "0", "--pin-hash", chain.Genesis.Ref.Hash.String(), "--pin-work", "100010001")...)
 	o.startNode()
+	waitForText(t, "pinchain recover skip-end-scan", func() string { return o.waitForPage(o.rpcAddress+"/readyz", http.StatusServiceUnavailable) })
+	runProgram(t, "pinchain", "recover", "skip-end-scan", "--config", o.configPath)
 	node := o.dialReadyNode()
 
 	waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.Pin.Height == 1 })

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
@@ -23,6 +23,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/platform/statefile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -111,9 +112,9 @@ func (c copiedNode) requireSuspension(t *testing.T) {
 
 // ignoreEndAnchors stands for a patched binary: it stores a scan for end anchors that has passed every block.
 func (c copiedNode) ignoreEndAnchors(t *testing.T) {
-	progress := protocol.MustEncodeRLP([]any{[]any{common.Hash{}, uint(1 << 30), uint(0)}, protocol.Checkpoint{}, false, []any{common.Hash{}, uint(0), uint(0)}})
-	checksum := sha256.Sum256(progress)
-	require.NoError(t, os.WriteFile(filepath.Join(c.DataDirectory, "end-scan"), slices.Concat([]byte{1}, checksum[:], progress), 0o600))
+	progress := []any{[]any{common.Hash{}, uint(1 << 30), uint(0)}, protocol.Checkpoint{}, false, []any{common.Hash{}, uint(0), uint(0)}}
+	require.NoError(t, statefile.File[[]any]{FS: vfs.Default, Path: filepath.Join(c.DataDirectory, "end-scan"), Version: 1}.Write(progress))
+	runProgram(t, "pinchain", "recover", "skip-end-scan", "--config", c.configPath)
 }
 
 // mineUntilSuperfinal mines until connection reports height as superfinal.

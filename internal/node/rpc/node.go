@@ -72,7 +72,10 @@ func (api pinAPI) GetStatus(ctx context.Context) (json.RawMessage, error) {
 
 func (s *Server) readStatus(context.Context) (any, error) {
 	config := &s.config
-	isSyncing := config.Checkpoints.CheckCurrent() != nil
+	isSyncing, syncingReason := false, ""
+	if err := config.Checkpoints.CheckCurrent(); err != nil {
+		isSyncing, syncingReason = true, err.Error()
+	}
 	chain := s.takeSnapshot()
 	header, err := chain.getHeader(pinapi.AtLatest())
 	if err != nil {
@@ -111,6 +114,7 @@ func (s *Server) readStatus(context.Context) (any, error) {
 		RulesVersion:         epoch.Network.GetRulesVersion(),
 		MaxRulesVersion:      protocol.GetMaxRulesVersion(),
 		Syncing:              isSyncing,
+		SyncingReason:        syncingReason,
 		Late:                 config.Checkpoints.IsLagging(),
 		Sync:                 config.GetSyncStatus(),
 		CertifiedHeight:      uint64(chain.latest),

@@ -21,31 +21,16 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 		checkpoints = append(checkpoints, uncertified.CertifiedCheckpoint)
 	}
 	h.chain.MineAnchors(checkpoints...)
-	anchors := h.scanner.listAnchors(h.chain.Tip.MsgBlock)
+	anchors := h.gate.scanner.listAnchors(h.chain.Tip.MsgBlock)
 	require.Len(t, anchors, anchorCount)
 	var checkCount atomic.Int64
-	end, err := h.scanner.findAnchor(t.Context(), anchors, func(anchor anchorscript.Anchor) bool {
+	end, err := h.gate.scanner.findAnchor(t.Context(), anchors, func(anchor anchorscript.Anchor) bool {
 		checkCount.Add(1)
-		return h.scanner.isCertified(anchor)
+		return h.gate.scanner.isCertified(anchor)
 	})
 	require.NoError(t, err)
 	require.Nil(t, end)
 	knownbug.ExpectFailure(t, "signature checks", func(t testing.TB) {
 		require.Less(t, checkCount.Load(), int64(anchorCount), "signature checks")
 	})
-}
-
-func TestStartingNodeDoesNotAnswerWithoutTheBlocksThatItMissed(t *testing.T) {
-	h := newHarness(t)
-	h.indexedTip, h.hasNoPeer = h.chain.Tip.Ref, true
-	h.anchorChange(10)
-	h.chain.MineEmptyBlocks(3)
-	h.scanner.startTime = h.scanner.startTime.Add(-firstTipTimeout)
-	knownbug.ExpectFailure(t, "unscanned end anchor", func(t testing.TB) { require.Error(t, h.scanner.CheckEpochs(), "unscanned end anchor") })
-}
-
-func TestStartingNodeWaitsForAPeerThatCatchesUpAtTheDownloadRate(t *testing.T) {
-	h := newHarness(t)
-	h.completeRounds([]int{40})
-	knownbug.ExpectFailure(t, "unscanned deep blocks", func(t testing.TB) { require.Error(t, h.trackAndCheck(), "unscanned deep blocks") })
 }

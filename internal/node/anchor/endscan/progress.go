@@ -1,26 +1,21 @@
 package endscan
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
-	"io"
 	"io/fs"
-	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/platform/durablefs"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/statefile"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
-	progressFileName      = "end-scan"
-	answeredFileName      = "end-scan-answered"
-	progressFormatVersion = 1
+	progressFileName  = "end-scan"
+	fileFormatVersion = 1
 )
 
 // position is a scanned external block, with the epoch whose end anchor the scan seeks there.
@@ -36,47 +31,23 @@ type progress struct {
 	// End, unless zero, is the checkpoint of the end anchor in the block at Scanned.
 	End       protocol.Checkpoint
 	IsEndDeep bool
-	// BeforeGap, unless zero, is the parent of the first skipped block.
+	// BeforeGap, unless zero, is the parent of the first block that an earlier release skipped. Open returns to it.
 	BeforeGap position
 }
 
-func (p *progress) moveTo(scanned position) { *p = progress{Scanned: scanned, BeforeGap: p.BeforeGap} }
+func (p progress) hasEndAnchor() bool { return p.End != protocol.Checkpoint{} }
 
-// encodeFile returns:
-//
-//	| format version, 1 | SHA-256 of the RLP, 32 | RLP of record |
-func encodeFile(record any) []byte {
-	encoding := protocol.MustEncodeRLP(record)
-	checksum := sha256.Sum256(encoding)
-	return slices.Concat([]byte{progressFormatVersion}, checksum[:], encoding)
+func locateFile[T any](config Config, name string) statefile.File[T] {
+	return statefile.File[T]{FS: config.FS, Path: config.FS.PathJoin(config.Directory, name), Version: fileFormatVersion}
 }
 
-// loadRecord leaves record unchanged if the file is missing or damaged. The scan then repeats its work.
-func loadRecord[T any](config Config, name string, record *T) error {
-	path := config.FS.PathJoin(config.Directory, name)
-	file, err := config.FS.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// loadRecord returns the zero value if the file is missing or damaged, which only costs the node more scanning.
+func loadRecord[T any](config Config, name string) (T, error) {
+	record, err := locateFile[T](config, name).Read()
+	if errors.Is(err, errkind.ErrCorrupt) {
+		config.Logger.Warn("ignoring a damaged file of the scan for end anchors", "error", err)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return record, err
 	}
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(file)
-	if err != nil {
-		return err
-	}
-	var saved T
-	if rlp.DecodeBytes(content[min(len(content), 1+sha256.Size):], &saved) != nil || !bytes.Equal(encodeFile(saved), content) {
-		config.Logger.Warn("scanning for end anchors again: a file has a wrong checksum or format version", "path", path, "expected_version", progressFormatVersion)
-	} else {
-		*record = saved
-	}
-	return nil
-}
-
-// saveRecord leaves record or its predecessor after a power loss.
-func saveRecord(config Config, name string, record any) error {
-	path := config.FS.PathJoin(config.Directory, name)
-	return durablefs.ReplaceFile(config.FS, path, path+".tmp", encodeFile(record))
+	return record, nil
 }

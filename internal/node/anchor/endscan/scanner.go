@@ -1,28 +1,26 @@
 // Package endscan compares a node's epochs with the end anchors on the external chain. Retired keys can sign a history
 // without the change that retired them, and only the external chain shows this to a node that has not seen the change.
 //
-// The scan finds the earliest certified end anchor of one epoch after another. It stays at one until the node has that
-// end, and the node must not answer while that anchor is deep.
+// A Scanner finds the earliest certified end anchor of one epoch after another, and stays at one until the node has that
+// end. It searches every block, and downloads those that the node does not hold, as after a snapshot.
 //
-// A snapshot skips external blocks, and so does the scan. It downloads them only if it then meets an anchor of a later
-// epoch that it cannot verify, as every current anchor is for a node on a false history.
+// A Gate runs the scan of a node, and decides from it whether the node may answer.
 package endscan
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
@@ -37,19 +35,15 @@ import (
 )
 
 const (
-	// retryInterval separates two steps while the tip does not change.
-	retryInterval = 200 * time.Millisecond
 	// maxUnsavedBlocks bounds the scanned blocks that the file does not reflect.
 	maxUnsavedBlocks = 256
 	// maxUnsavedDuration bounds the work that a restart repeats.
 	maxUnsavedDuration = 5 * time.Second
-	// errorLogInterval exceeds the time in which a returning node normally learns the changes that it missed.
-	errorLogInterval = 30 * time.Second
-	// downloadRetryInterval follows a skipped block that no external peer delivered.
-	downloadRetryInterval = 10 * time.Minute
+	// downloadRetryInterval follows a block that no external peer delivered.
+	downloadRetryInterval = 10 * time.Second
 )
 
-// ErrEpochEnded means that a deep anchor ends an epoch in a way that the node does not know.
+// ErrEpochEnded means that an anchor ends an epoch in a way that the node does not know.
 var ErrEpochEnded = errors.New("the external chain shows a change of validators that this node lacks")
 
 // Observer is the part of observer.Observer that a Scanner uses.
@@ -72,44 +66,52 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Scanner runs for the lifetime of a node. Only CheckEpochs and CheckEnd may be called beside Run.
+// Scanner searches the external chain for end anchors. Its methods belong to one goroutine.
 type Scanner struct {
-	config    Config
-	codec     anchorscript.Codec
-	startTime time.Time
+	config Config
+	codec  anchorscript.Codec
 
 	progress
-	savedHeight bitcoin.Height
-	saveTime    time.Time
-	// downloader is set while skipped blocks are scanned.
+	saved    progress
+	saveTime time.Time
+	// downloader is set while blocks that the node does not hold are scanned.
 	downloader        *chainreader.Reader
 	downloadRetryTime time.Time
 	// downloaded has the blocks of the last batch that are not yet scanned.
 	downloaded []*btcutil.Block
 
+	// Other goroutines may use the remaining fields.
 	published watch.Value[progress]
-	startup
+	// isAwaited gives the scan half of the cores instead of one.
+	isAwaited atomic.Bool
+	// waivedHeight is the height up to which the operator lets the scan omit blocks that no peer delivers.
+	waivedHeight watch.Value[bitcoin.Height]
 }
 
 // Open loads the progress.
 func Open(config Config) (*Scanner, error) {
-	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), startTime: time.Now()}
-	pin := config.Network.External.Pin()
-	s.Scanned = position{Hash: pin.Hash, Height: pin.Height}
-	var answered position
-	if err := errors.Join(loadRecord(config, progressFileName, &s.progress), loadRecord(config, answeredFileName, &answered)); err != nil {
+	saved, err := loadRecord[progress](config, progressFileName)
+	if err != nil {
 		return nil, err
 	}
-	s.published.Store(s.progress)
-	s.answered.Store(answered)
-	return s, nil
+	if pin := config.Network.External.Pin(); saved == (progress{}) {
+		saved.Scanned = position{Hash: pin.Hash, Height: pin.Height}
+	} else if saved.BeforeGap != (position{}) {
+		saved = progress{Scanned: saved.BeforeGap}
+	}
+	return newScanner(config, saved), nil
 }
 
-// CheckEnd is CheckEpochs without the wait for the scan.
-func (s *Scanner) CheckEnd() error { return s.checkEnd(s.published.Load()) }
+func newScanner(config Config, start progress) *Scanner {
+	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), progress: start, saved: start}
+	s.published.Store(start)
+	s.isAwaited.Store(true)
+	return s
+}
 
+// checkEnd returns an error that wraps ErrEpochEnded if p is at an end anchor that the node's epochs lack.
 func (s *Scanner) checkEnd(p progress) error {
-	if !p.IsEndDeep || s.hasEnd(p.Scanned.Epoch, p.End) {
+	if !p.hasEndAnchor() || s.hasEnd(p.Scanned.Epoch, p.End) {
 		return nil
 	}
 	return errkind.Unavailablef("%w: epoch %d ended with block %d (%s), by the anchor at external height %d",
@@ -121,39 +123,9 @@ func (s *Scanner) hasEnd(epoch quorum.Epoch, end protocol.Checkpoint) bool {
 	return err == nil && next.ParentCheckpoint.Checkpoint == end
 }
 
-// Run scans until ctx ends or a local failure occurs.
-func (s *Scanner) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.followTip(ctx) })
-	group.Go(func() error { return s.trackAnsweredBlocks(ctx) })
-	return group.Wait()
-}
-
-func (s *Scanner) followTip(ctx context.Context) error {
-	defer s.stopDownloader()
-	for logTime := time.Now().Add(errorLogInterval); ; {
-		tip, changed := s.config.Observer.Tip().Watch()
-		if err := s.ScanChain(ctx, tip); err != nil {
-			return err
-		}
-		if err := s.CheckEnd(); err == nil {
-			logTime = time.Now().Add(errorLogInterval)
-		} else if time.Now().After(logTime) {
-			logTime = time.Now().Add(errorLogInterval)
-			s.config.Logger.Error("not answering clients, because no peer supplies an anchored change: name a current validator in validators.seed_addresses", "error", err)
-		}
-		select {
-		case <-changed:
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
 // ScanPeerChain is ScanChain for the tip of the external peers, whose blocks it downloads.
-func (s *Scanner) ScanPeerChain(ctx context.Context) (err error) {
-	if s.downloader, err = s.connectPeers(); err != nil {
+func (s *Scanner) ScanPeerChain(ctx context.Context) error {
+	if err := s.startDownloader(); err != nil {
 		return err
 	}
 	defer s.stopDownloader()
@@ -166,10 +138,13 @@ func (s *Scanner) ScanPeerChain(ctx context.Context) (err error) {
 
 // FindMissingEnd returns the checkpoint of a deep end anchor that the node's epochs lack, with an error that wraps ErrEpochEnded.
 func (s *Scanner) FindMissingEnd() (quorum.Epoch, protocol.Checkpoint, error) {
+	if !s.IsEndDeep {
+		return s.Scanned.Epoch, s.End, nil
+	}
 	return s.Scanned.Epoch, s.End, s.checkEnd(s.progress)
 }
 
-// ScanChain advances to tip, or to an end anchor whose end the node lacks.
+// ScanChain advances to tip, to an end anchor whose end the node lacks, or to a block that no peer delivers.
 func (s *Scanner) ScanChain(ctx context.Context, tip *headertree.Node) error {
 	for ctx.Err() == nil {
 		previous := s.progress
@@ -178,18 +153,29 @@ func (s *Scanner) ScanChain(ctx context.Context, tip *headertree.Node) error {
 		} else if err := s.scanBlock(ctx, next, tip); err != nil {
 			return fmt.Errorf("scan external block %s for end anchors: %w", next.Ref(), err)
 		}
+		if err := s.saveProgress(); err != nil {
+			return err
+		}
 		if s.progress == previous {
 			break
-		}
-		if s.IsEndDeep != previous.IsEndDeep || s.Scanned.Height >= s.savedHeight+maxUnsavedBlocks || time.Since(s.saveTime) >= maxUnsavedDuration {
-			if err := saveRecord(s.config, progressFileName, s.progress); err != nil {
-				return err
-			}
-			s.savedHeight, s.saveTime = s.Scanned.Height, time.Now()
 		}
 		s.published.Store(s.progress)
 	}
 	return ctx.Err()
+}
+
+// saveProgress saves a change of the end anchor at once, so that a restart does not forget it, and other progress in batches.
+func (s *Scanner) saveProgress() error {
+	isDue := s.End != s.saved.End || s.Scanned.Height >= s.saved.Scanned.Height+maxUnsavedBlocks || time.Since(s.saveTime) >= maxUnsavedDuration
+	if s.progress == s.saved || !isDue {
+		return nil
+	}
+	s.saved, s.saveTime = s.progress, time.Now()
+	return locateFile[progress](s.config, progressFileName).Write(s.progress)
+}
+
+func (s *Scanner) moveTo(block *headertree.Node, epoch quorum.Epoch) {
+	s.progress = progress{Scanned: position{block.Hash(), block.Height(), epoch}}
 }
 
 // selectNextBlock applies a reorg and the node's epochs to the progress. It returns nil if the scan must wait.
@@ -199,13 +185,13 @@ func (s *Scanner) selectNextBlock(tip *headertree.Node) *headertree.Node {
 	}
 	scanned := s.findScannedAncestor(tip)
 	if scanned.Hash() != s.Scanned.Hash {
-		s.moveTo(position{scanned.Hash(), scanned.Height(), s.Scanned.Epoch})
+		s.moveTo(scanned, s.Scanned.Epoch)
 	}
 	switch {
-	case s.End == protocol.Checkpoint{}:
+	case !s.hasEndAnchor():
 		return tip.Ancestor(scanned.Height() + 1)
 	case s.hasEnd(s.Scanned.Epoch, s.End):
-		s.moveTo(position{scanned.Hash(), scanned.Height(), s.Scanned.Epoch + 1})
+		s.moveTo(scanned.Parent(), s.Scanned.Epoch+1)
 		return scanned // It may end the next epoch too.
 	default:
 		s.IsEndDeep = tip.Ref().CountConfirmations(scanned.Height()) >= s.config.Network.External.SuperfinalDepth()
@@ -228,31 +214,20 @@ func (s *Scanner) findScannedAncestor(tip *headertree.Node) *headertree.Node {
 
 func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) error {
 	block, err := s.loadBlock(node)
-	if errors.Is(err, errkind.ErrUnavailable) && s.downloader != nil {
+	if errors.Is(err, errkind.ErrUnavailable) && !time.Now().Before(s.downloadRetryTime) {
 		block, err = s.downloadBlock(ctx, node, tip)
 	}
 	if errors.Is(err, errkind.ErrUnavailable) {
-		s.BeforeGap = cmp.Or(s.BeforeGap, s.Scanned)
-		s.moveTo(position{node.Hash(), node.Height(), s.config.Network.Epochs.Latest().Load().Epoch()})
+		if node.Height() <= s.waivedHeight.Load() {
+			s.moveTo(node, s.config.Network.Epochs.Latest().Load().Epoch()) // The block may have ended any earlier epoch.
+		}
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	s.moveTo(position{node.Hash(), node.Height(), s.Scanned.Epoch})
-	anchors := s.listAnchors(block)
-	if s.BeforeGap != (position{}) && time.Now().After(s.downloadRetryTime) {
-		unverifiable, err := s.findAnchor(ctx, anchors, func(anchor anchorscript.Anchor) bool {
-			return anchor.Epoch > s.BeforeGap.Epoch && !s.isCertified(anchor)
-		})
-		if err != nil {
-			return err
-		}
-		if unverifiable != nil {
-			return s.startDownloader()
-		}
-	}
-	end, err := s.findAnchor(ctx, anchors, func(anchor anchorscript.Anchor) bool {
+	s.moveTo(node, s.Scanned.Epoch)
+	end, err := s.findAnchor(ctx, s.listAnchors(block), func(anchor anchorscript.Anchor) bool {
 		return anchor.IsEnd() && anchor.Epoch == s.Scanned.Epoch && s.isCertified(anchor)
 	})
 	if end != nil {
@@ -261,11 +236,11 @@ func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) err
 	return err
 }
 
-// findAnchor returns the first of anchors that matches, or nil. It takes one core from a node that answers, and otherwise half of them.
+// findAnchor returns the first of anchors that matches, or nil.
 func (s *Scanner) findAnchor(ctx context.Context, anchors []anchorscript.Anchor, matches func(anchorscript.Anchor) bool) (*anchorscript.Anchor, error) {
 	workerCount, isMatch := max(1, runtime.GOMAXPROCS(0)/2), make([]bool, len(anchors))
 	for start := 0; start < len(anchors); start += workerCount {
-		if s.hasCaughtUp.Load() {
+		if !s.isAwaited.Load() {
 			workerCount = 1
 		}
 		batch := isMatch[start:min(start+workerCount, len(anchors))]
@@ -307,17 +282,12 @@ func (s *Scanner) listAnchors(block *wire.MsgBlock) (anchors []anchorscript.Anch
 }
 
 func (s *Scanner) startDownloader() (err error) {
-	s.config.Logger.Warn("an anchor is not from a known epoch; searching the skipped external blocks for a change of validators",
-		"anchor_height", s.Scanned.Height, "first_skipped_height", s.BeforeGap.Height+1)
-	s.progress = progress{Scanned: s.BeforeGap}
-	s.downloader, err = s.connectPeers()
+	if s.downloader == nil {
+		s.downloader, err = chainreader.Start(chainreader.Config{
+			Params: s.config.Network.ExternalParams, Peers: s.config.Peers, Name: "end-scan", Logger: s.config.Logger,
+		})
+	}
 	return err
-}
-
-func (s *Scanner) connectPeers() (*chainreader.Reader, error) {
-	return chainreader.Start(chainreader.Config{
-		Params: s.config.Network.ExternalParams, Peers: s.config.Peers, Name: "end-scan", Logger: s.config.Logger,
-	})
 }
 
 func (s *Scanner) stopDownloader() {
@@ -328,6 +298,9 @@ func (s *Scanner) stopDownloader() {
 }
 
 func (s *Scanner) downloadBlock(ctx context.Context, node, tip *headertree.Node) (_ *wire.MsgBlock, err error) {
+	if err := s.startDownloader(); err != nil {
+		return nil, err
+	}
 	if len(s.downloaded) == 0 || *s.downloaded[0].Hash() != node.Hash() {
 		if _, s.downloaded, err = s.downloader.FetchBatch(ctx, node.Parent(), tip); len(s.downloaded) == 0 {
 			if _, err = s.downloader.WaitForHeaders(ctx); err == nil { // The peers may not have been connected.
@@ -336,8 +309,7 @@ func (s *Scanner) downloadBlock(ctx context.Context, node, tip *headertree.Node)
 		}
 	}
 	if len(s.downloaded) == 0 {
-		s.config.Logger.Warn("cannot search the skipped external blocks", "error", err)
-		s.stopDownloader()
+		s.config.Logger.Warn("cannot search an external block for end anchors", "height", node.Height(), "error", err)
 		s.downloadRetryTime = time.Now().Add(downloadRetryInterval)
 		return nil, err
 	}
