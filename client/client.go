@@ -2,8 +2,8 @@
 //
 // A Client is a go-ethereum ethclient with two additions: receipts that are verified against the
 // genesis file, and the pin_ methods. SendTransactionVerified and GetVerifiedReceipt trust only
-// that fewer than a third of the validators lie, in each epoch since the genesis or since the checkpoint
-// of Verifier.TrustCheckpoint. Every other result, and every error, is the
+// that fewer than a third of the validators lie, from the latest epoch that the Verifier knows on.
+// It learns epochs from its nodes, from its store (OpenVerifier) and from Verifier.TrustCheckpoint. Every other result, and every error, is the
 // unverified statement of the one node that answered.
 //
 // A MultiClient adds retries, failover and latency-aware routing over several nodes.
@@ -25,8 +25,6 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Client is a connection to one node. It is safe for concurrent use.
@@ -35,6 +33,8 @@ type Client struct {
 	verifier *Verifier
 	// epochFetch is held during a download of epoch proofs.
 	epochFetch *semaphore.Weighted
+	// discovery is nil outside a MultiClient. It ends once each of its nodes has been asked for its epoch.
+	discovery context.Context
 
 	// transport and proofs are nil after NewClient.
 	transport     *http.Transport
@@ -62,7 +62,7 @@ func DialWithVerifier(ctx context.Context, url string, verifier *Verifier) (*Cli
 	}
 	client := NewClient(connection, verifier)
 	client.transport, client.proofs = transport, proofs
-	status, err := client.GetStatus(ctx)
+	status, err := client.fetchStatusAndEpochs(ctx)
 	if err == nil && status.GenesisHash != verifier.GenesisHash() {
 		err = fmt.Errorf("%w: its genesis hash is %s, expected %s", ErrWrongNetwork, status.GenesisHash, verifier.GenesisHash())
 	}
@@ -128,22 +128,21 @@ func (c *Client) requestReceipt(ctx context.Context, transaction *types.Transact
 	if err != nil {
 		return nil, err
 	}
-	knownEpoch := quorum.Epoch(c.verifier.Epoch())
-	proof, err := c.requestProof(ctx, "pin_sendRawTransactionWithProof", raw, transaction.Hash())
-	if err != nil && !errors.Is(err, ethereum.NotFound) { // a null result fails as an empty proof
-		return nil, err
-	}
-	return c.verifyReceipt(ctx, knownEpoch, transaction.Hash(), proof)
+	return c.requestVerifiedReceipt(ctx, transaction.Hash(), func() ([]byte, error) {
+		proof, err := c.requestProof(ctx, "pin_sendRawTransactionWithProof", raw, transaction.Hash())
+		if errors.Is(err, ethereum.NotFound) {
+			return nil, nil // A null result fails as an empty proof.
+		}
+		return proof, err
+	})
 }
 
 // GetVerifiedReceipt returns the verified receipt of a transaction, or ethereum.NotFound if the
 // node reports that no finalized block holds it. Absence is not proven.
 func (c *Client) GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error) {
-	proof, err := c.requestProof(ctx, "pin_getReceiptProof", transactionHash[:], transactionHash)
-	if err != nil {
-		return nil, err
-	}
-	return c.verifyReceipt(ctx, c.verifier.trust.Load().network.Epoch(), transactionHash, proof)
+	return c.requestVerifiedReceipt(ctx, transactionHash, func() ([]byte, error) {
+		return c.requestProof(ctx, "pin_getReceiptProof", transactionHash[:], transactionHash)
+	})
 }
 
 // GetReceiptProof returns the unverified proof of a transaction's receipt, or ethereum.NotFound.

@@ -18,6 +18,8 @@ const (
 	probeTimeout = 2 * time.Second
 	// lagPollInterval is the period at which a node that is in use is asked whether it lags.
 	lagPollInterval = 500 * time.Millisecond
+	// epochPollInterval is the period at which any other available node is asked for its epoch.
+	epochPollInterval = 5 * time.Second
 	// A suspended node gets no requests while another is available. Its suspension grows by
 	// suspensionFactor each time that it passes a probe and then delivers no receipt without a hedge.
 	minSuspension    = 500 * time.Millisecond
@@ -63,9 +65,14 @@ func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {
 }
 
 // maintainAvailability makes e available whenever it is not suspended and has passed a probe.
-func (e *endpoint) maintainAvailability(ctx context.Context) {
+// It calls reportProbe after each probe, and when it returns.
+func (e *endpoint) maintainAvailability(ctx context.Context, reportProbe func()) {
+	defer reportProbe()
 	for delay, previousDelay := time.Duration(0), time.Duration(0); concurrency.Sleep(ctx, delay); {
-		if delay = minSuspension; !e.probeStatus(ctx) {
+		isReady := e.probeStatus(ctx)
+		reportProbe()
+		delay = minSuspension
+		if !isReady {
 			continue
 		}
 		receiptCount := e.receiptCount.Load()
@@ -80,10 +87,16 @@ func (e *endpoint) maintainAvailability(ctx context.Context) {
 
 // waitForSuspension returns once e is suspended or ctx ends. It suspends a node that is in use and reports that it lags.
 func (e *endpoint) waitForSuspension(ctx context.Context) {
+	polledAt := time.Now()
 	for isAvailable, changed := e.isAvailable.Watch(); isAvailable && ctx.Err() == nil; isAvailable, changed = e.isAvailable.Watch() {
 		select {
 		case <-time.After(lagPollInterval):
-			if e.wasCalled.Swap(false) && e.reportsLag(ctx) {
+			wasCalled := e.wasCalled.Swap(false)
+			if !wasCalled && time.Since(polledAt) < epochPollInterval {
+				continue
+			}
+			polledAt = time.Now()
+			if e.reportsLag(ctx) && wasCalled {
 				e.suspend(minSuspension)
 			}
 		case <-changed:
@@ -96,7 +109,7 @@ func (e *endpoint) waitForSuspension(ctx context.Context) {
 func (e *endpoint) reportsLag(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	status, err := e.connections[0].Load().GetStatus(ctx)
+	status, err := e.connections[0].Load().fetchStatusAndEpochs(ctx)
 	return err == nil && status.Late
 }
 
@@ -108,7 +121,7 @@ func (e *endpoint) probeStatus(ctx context.Context) (isReady bool) {
 		if err != nil {
 			return false
 		}
-		if status, err := connection.GetStatus(ctx); err != nil || status.Syncing || status.Late {
+		if status, err := connection.fetchStatusAndEpochs(ctx); err != nil || status.Syncing || status.Late {
 			return false
 		}
 	}

@@ -29,7 +29,7 @@ func (c *Client) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) (
 func (c *Client) fetchEpochs(ctx context.Context, trust *trustState, epoch quorum.Epoch) error {
 	epochs := trust.network.Epochs
 	if epochs.Latest().Load().Epoch() >= epoch {
-		return nil
+		return c.verifier.storeLatestEpoch()
 	}
 	if err := c.epochFetch.Acquire(ctx, 1); err != nil {
 		return err
@@ -37,9 +37,39 @@ func (c *Client) fetchEpochs(ctx context.Context, trust *trustState, epoch quoru
 	defer c.epochFetch.Release(1)
 	err := epochs.FetchEnds(ctx, epoch, c.GetEpochProofs)
 	if errors.Is(err, errkind.ErrInvalid) {
-		return fmt.Errorf("%w: %w", ErrInvalidProof, err)
+		err = fmt.Errorf("%w: %w", ErrInvalidProof, err)
 	}
-	return err
+	return errors.Join(err, c.verifier.storeLatestEpoch())
+}
+
+// fetchStatusAndEpochs is GetStatus, and also verifies the later epochs that the node reports.
+// A node that fails to prove them still has a status, and its receipts of those epochs fail.
+func (c *Client) fetchStatusAndEpochs(ctx context.Context) (pinapi.NodeStatus, error) {
+	status, err := c.GetStatus(ctx)
+	if err == nil && status.GenesisHash == c.verifier.GenesisHash() {
+		_ = c.fetchEpochs(ctx, c.verifier.trust.Load(), quorum.Epoch(status.Epoch))
+	}
+	return status, err
+}
+
+// requestVerifiedReceipt verifies the proof that requestProof returns. Its signers suffice if no end of their epoch was known
+// before the request, or is reported by a node of a new MultiClient. Those are asked beside the request.
+func (c *Client) requestVerifiedReceipt(ctx context.Context, transactionHash common.Hash, requestProof func() ([]byte, error)) (*types.Receipt, error) {
+	isDiscovering := c.discovery != nil && c.discovery.Err() == nil
+	knownEpoch := c.verifier.Epoch()
+	proof, err := requestProof()
+	if err != nil {
+		return nil, err
+	}
+	if isDiscovering {
+		select {
+		case <-c.discovery.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		knownEpoch = c.verifier.Epoch()
+	}
+	return c.verifyReceipt(ctx, quorum.Epoch(knownEpoch), transactionHash, proof)
 }
 
 const recertifiedProofMethod = "pin_getRecertifiedReceiptProof"

@@ -40,6 +40,9 @@ type Route struct {
 // NewMultiClient returns a client of the nodes at urls, with connectionsPerNode connections to each.
 // One is enough below about 1,000 transactions a second for a node. It connects in the background,
 // so the errors of Dial are those of the first request.
+//
+// It asks every node for later epochs, at once and then every few seconds, and refuses a new receipt of an epoch that
+// any of them proves to have ended. So a silent node delays the receipts of the first 2 s until that time.
 func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (*MultiClient, error) {
 	if len(urls) == 0 || connectionsPerNode < 1 {
 		return nil, errors.New("urls must not be empty, and connectionsPerNode must be at least 1")
@@ -67,11 +70,24 @@ func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int
 		shard.lifetime, shard.endLifetime = context.WithCancel(context.Background())
 		shard.queueBySender = make(map[common.Address]*senderQueue)
 	}
+	discovery, endDiscovery := context.WithCancel(context.Background())
+	var firstProbes sync.WaitGroup
+	firstProbes.Add(len(dials))
 	for index, dial := range dials {
-		node := newEndpoint(index, dial, connectionsPerNode)
+		node := newEndpoint(index, func(ctx context.Context) (*Client, error) {
+			connection, err := dial(ctx)
+			if err == nil {
+				connection.discovery = discovery
+			}
+			return connection, err
+		}, connectionsPerNode)
 		m.endpoints = append(m.endpoints, node)
-		m.goroutines.Go(func() { node.maintainAvailability(m.lifetime) })
+		m.goroutines.Go(func() { node.maintainAvailability(m.lifetime, sync.OnceFunc(firstProbes.Done)) })
 	}
+	m.goroutines.Go(func() {
+		firstProbes.Wait()
+		endDiscovery()
+	})
 	return m
 }
 

@@ -20,6 +20,8 @@ import (
 type Verifier struct {
 	network *protocol.Network
 	trust   atomic.Pointer[trustState]
+	// store is nil unless v is from OpenVerifier.
+	store *epochStore
 }
 
 // trustState is what a Verifier has derived from its genesis file or last checkpoint.
@@ -37,6 +39,7 @@ func newVerifier(network *protocol.Network) *Verifier {
 }
 
 // LoadVerifier reads the genesis file at genesisPath, which must come from a trusted source.
+// The verifier forgets later epochs when the process ends. OpenVerifier keeps them.
 func LoadVerifier(genesisPath string) (*Verifier, error) {
 	network, err := protocol.LoadNetwork(genesisPath)
 	if err != nil {
@@ -51,12 +54,23 @@ func (v *Verifier) CopyAtGenesis() *Verifier { return newVerifier(v.network.Copy
 // TrustCheckpoint replaces the epochs that v knows with those of checkpoint, the content of a file from
 // `pinchain verify --export-checkpoint`. The keys of earlier epochs can then forge no receipt: a Client
 // checks an older receipt by the headers up to the end of its epoch, and VerifyReceipt refuses it.
+// A verifier from OpenVerifier keeps the stored epochs that follow those of checkpoint.
 func (v *Verifier) TrustCheckpoint(checkpoint []byte) error {
 	network, err := v.network.DecodeTrustedCheckpoint(checkpoint)
-	if err == nil {
-		v.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
+	if err != nil {
+		return err
 	}
-	return err
+	return v.trustEpoch(network)
+}
+
+func (v *Verifier) trustEpoch(network *protocol.Network) (err error) {
+	if v.store != nil {
+		if network, err = v.store.mergeEpoch(network, true); err != nil {
+			return err
+		}
+	}
+	v.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
+	return nil
 }
 
 // Epoch returns the latest epoch that v has verified. The network may be in a later one.

@@ -22,6 +22,7 @@ func init() { subcommands = append(subcommands, newCustodianCommand()) }
 
 type custodianFlags struct {
 	endpointFlags
+	trustFlags
 	deploymentPath, metricsAddress string
 	trustedBlock                   string
 	keyPaths, signerFlags          []string
@@ -60,6 +61,7 @@ func newCustodianCommand() *cobra.Command {
 	flags := command.Flags()
 	f.addNetworkFlags(flags)
 	f.addExternalPeerFlag(flags)
+	f.addTrustFlags(flags)
 	flags.StringSliceVar(&f.config.RPCURLs, "rpc", nil, "RPC URL; repeatable (default: all validators of the devnet)")
 	flags.StringVar(&f.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
 	flags.StringArrayVar(&f.keyPaths, "key-file", nil, "file with a hex custodian key; repeatable. The first pays the gas, and may be any other key (default: the devnet's)")
@@ -96,7 +98,7 @@ func (f *custodianFlags) completeConfig() (err error) {
 
 // connectNodes sets the dialer of f.config. The caller must close the result.
 func (f *custodianFlags) connectNodes() (*client.MultiClient, error) {
-	verifier, err := client.LoadVerifier(f.getGenesisPath())
+	verifier, err := f.openVerifier(f.getGenesisPath(), f.config.Directory)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,12 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 
-func init() { subcommands = append(subcommands, newLendCommand(dialLendNode)) }
+func init() {
+	trust := new(trustFlags)
+	command := newLendCommand(trust.dialLendNode)
+	trust.addTrustFlags(command.PersistentFlags())
+	subcommands = append(subcommands, command)
+}
 
 // lendNode is a connection to the network.
 type lendNode interface {

@@ -26,8 +26,8 @@ type lendConnection struct {
 }
 
 // dialLendNode connects in the background, so that no node delays the use of another.
-func dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
-	verifier, err := client.LoadVerifier(genesisPath)
+func (f *trustFlags) dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
+	verifier, err := f.openVerifier(genesisPath, "")
 	if err != nil {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
@@ -30,21 +29,28 @@ const refusalDuration = 10 * time.Second
 
 // retireSoleValidator replaces the key of the only validator, and returns a stopped copy of it from before the change.
 // The change is superfinal, and the true network is running.
-func (n *lenderNetwork) retireSoleValidator() (retired copiedNode, honestProcess *process.Child) {
+func (n *lenderNetwork) retireSoleValidator() copiedNode {
 	process.Stop(n.lending.Validators[0].Process)
 	retiredDirectory := filepath.Join(n.t.TempDir(), "retired")
 	require.NoError(n.t, exec.Command("cp", "-a", n.directory.ValidatorDirectory(0), retiredDirectory).Run())
-	retired = n.configureNode(retiredDirectory, func(*node.Config) {})
-	honestProcess = startNodeProcess(n.t, n.getConfigPath(0))
+	retired := n.configureNode(retiredDirectory, func(*node.Config) {})
+	startNodeProcess(n.t, n.getConfigPath(0))
 	n.waitForLaggedPin(n.validator)
 	rotateKeys(n.t, n.directory, 1)
 	n.mineUntilSuperfinal(n.validator, n.waitForLaggedPin(n.validator).CertifiedHeight+1)
-	return retired, honestProcess
+	return retired
+}
+
+// signTransfer returns the first transaction of an account that nothing else uses.
+func (n *lenderNetwork) signTransfer() *types.Transaction {
+	return types.MustSignNewTx(n.lending.Keys["3"], n.validator.Verifier().Signer(), &types.DynamicFeeTx{
+		Gas: params.TxGas, GasFeeCap: big.NewInt(10 * params.GWei), To: &common.Address{1},
+	})
 }
 
 func TestNodeInAnEndedEpochGivesNoReceiptWithoutItsExternalPeer(t *testing.T) {
 	n := startLenderNetwork(t, func(*node.Config) {})
-	retired, _ := n.retireSoleValidator()
+	retired := n.retireSoleValidator()
 	unusedAddresses, err := process.ReserveAddresses(1)
 	require.NoError(t, err)
 	retired.External.Peers = unusedAddresses
@@ -55,11 +61,7 @@ func TestNodeInAnEndedEpochGivesNoReceiptWithoutItsExternalPeer(t *testing.T) {
 		return err == nil && status.CertifiedHeight > 0
 	}, waitTimeout, pollInterval, "the node votes while it waits")
 
-	key, err := crypto.LoadECDSA(n.directory.AccountKeyPath("3"))
-	require.NoError(t, err)
-	transaction := types.MustSignNewTx(key, retiredNode.Verifier().Signer(), &types.DynamicFeeTx{
-		Gas: params.TxGas, GasFeeCap: big.NewInt(10 * params.GWei), To: &common.Address{1},
-	})
+	transaction := n.signTransfer()
 	for deadline := time.Now().Add(refusalDuration); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		if _, err := retiredNode.SendTransactionVerified(t.Context(), transaction); err == nil {
 			_, err := n.validator.GetVerifiedReceipt(t.Context(), transaction.Hash())
@@ -128,4 +130,37 @@ func TestSnapshotFromRetiredKeysGivesNoAnswer(t *testing.T) {
 		return strings.Contains(err.Error(), endscan.ErrEpochEnded.Error())
 	})
 	require.Positive(t, status.Sync.SnapshotHeight)
+}
+
+func TestLendRefusesANewReceiptOfAnEndedEpoch(t *testing.T) {
+	n := startLenderNetwork(t, func(*node.Config) {})
+	oldHash := transactionHashPattern.FindString(n.runLend("configure", "--max-pin-age", "2h"))
+	retired := n.retireSoleValidator()
+	retired.ignoreEndAnchors(t)
+	_, retiredNode := retired.startNode(t)
+	waitForStatus(t, retiredNode, isCurrent)
+	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+	n.runCommand("verify", "--export-checkpoint", checkpointPath)
+
+	// This client has no store, and learns of the change from its other node.
+	verifier := retiredNode.Verifier().CopyAtGenesis()
+	nodes, err := client.NewMultiClient([]string{retired.url, n.lending.Validators[0].RPCURL}, verifier, 1)
+	require.NoError(t, err)
+	defer nodes.Close()
+	route := client.Route{NodeIndexes: []int{0}}
+	require.ErrorIs(t, nodes.CallNode(t.Context(), route, func(_ int, connection *client.Client) error {
+		_, err := connection.SendTransactionVerified(t.Context(), n.signTransfer())
+		return err
+	}), client.ErrInvalidProof)
+	require.NoError(t, nodes.CallNode(t.Context(), route, func(_ int, connection *client.Client) error {
+		_, err := connection.GetVerifiedReceipt(t.Context(), common.HexToHash(oldHash))
+		return err
+	}), "a receipt from before the change")
+
+	n.runLend("price", "35000") // It stores the current epoch.
+	for _, flags := range [][]string{nil, {"--epoch-dir", t.TempDir(), "--checkpoint", checkpointPath}} {
+		waitForText(t, client.ErrInvalidProof.Error(), func() string {
+			return n.runFailingLend(append([]string{"price", "36000", "--rpc", retired.url, "--timeout", "3s"}, flags...)...)
+		})
+	}
 }

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/client"
+)
+
+const epochDirectoryName = "verified-epochs"
+
+// trustFlags selects the epochs from which a command verifies receipts.
+type trustFlags struct {
+	checkpointPath, epochDirectory string
+}
+
+func (f *trustFlags) addTrustFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.checkpointPath, "checkpoint", "", "file from \"pinchain verify --export-checkpoint\"; its epoch is stored, so it is needed once")
+	flags.StringVar(&f.epochDirectory, "epoch-dir", "", "directory that stores the latest verified epoch (default: "+epochDirectoryName+
+		" beside the genesis file, or else in the custodian's --data-dir or the user's configuration directory)")
+}
+
+// openVerifier uses fallbackDirectory, unless it is empty, if the directory of the genesis file is read-only.
+func (f *trustFlags) openVerifier(genesisPath, fallbackDirectory string) (*client.Verifier, error) {
+	directory, err := f.selectEpochDirectory(genesisPath, fallbackDirectory)
+	if err != nil {
+		return nil, err
+	}
+	verifier, err := client.OpenVerifier(genesisPath, directory)
+	if err != nil || f.checkpointPath == "" {
+		return verifier, err
+	}
+	checkpoint, err := os.ReadFile(f.checkpointPath)
+	if err == nil {
+		err = verifier.TrustCheckpoint(checkpoint)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--checkpoint %s: %w", f.checkpointPath, err)
+	}
+	return verifier, nil
+}
+
+func (f *trustFlags) selectEpochDirectory(genesisPath, fallbackDirectory string) (string, error) {
+	genesisDirectory := filepath.Dir(genesisPath)
+	switch {
+	case f.epochDirectory != "":
+		return f.epochDirectory, nil
+	case unix.Access(genesisDirectory, unix.W_OK) == nil:
+		return filepath.Join(genesisDirectory, epochDirectoryName), nil
+	case fallbackDirectory != "":
+		return filepath.Join(fallbackDirectory, epochDirectoryName), nil
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("%s is not writable, so --epoch-dir is required: %w", genesisDirectory, err)
+	}
+	return filepath.Join(configDirectory, "pinchain", epochDirectoryName), nil
+}
