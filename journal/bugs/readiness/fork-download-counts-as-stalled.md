@@ -16,3 +16,5 @@
 **Cost.** The node refuses reads for the whole download of the branch.
 
 **Test.** `TestStartingNodeWaitsWhileTheBlocksOfAHeavierBranchArrive`, which failed without the fix.
+
+**Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.

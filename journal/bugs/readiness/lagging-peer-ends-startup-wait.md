@@ -23,3 +23,5 @@ The node cannot distinguish this from a restart during an outage of the external
 A running node refuses reads while it downloads the deep blocks that only a peer's first announcement reveals.
 
 **Test.** `TestStartingNodeWaitsForAPeerThatFollowsALaggingOne`, `TestLaterBlocksInterruptANodeOnlyIfItsPeerWasSyncing` and `TestBranchWithoutBodiesDelaysAStartOnlyOnce`.
+
+**Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.

@@ -18,3 +18,5 @@
 **Cost.** With bodies that are always 9 or more blocks late, a start takes a few more rounds. A starting node does not answer while the chain steadily grows faster than it downloads.
 
 **Test.** `TestStartingNodeWaitsForAPeerThatIsCatchingUp`, which failed without the fix, and `TestStartingNodeAnswersWithAConstantOrOscillatingBacklog`.
+
+**Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
