@@ -124,7 +124,7 @@ func TestSnapshotFromRetiredKeysGivesNoAnswer(t *testing.T) {
 	n.waitForBlocks(0, missedBlockCount)
 
 	n.startValidator(joiner)
-	status := n.waitUntil(joiner, func(status pinapi.NodeStatus) bool {
+	status := n.waitUntil(joiner, func(pinapi.NodeStatus) bool {
 		_, err := n.Validators[joiner].Client.GetVerifiedReceipt(t.Context(), receipt.TxHash)
 		require.True(t, client.IsSyncing(err), "the answer for a superfinal transaction is %v", err)
 		return strings.Contains(err.Error(), endscan.ErrEpochEnded.Error())
@@ -147,12 +147,11 @@ func TestLendRefusesANewReceiptOfAnEndedEpoch(t *testing.T) {
 	nodes, err := client.NewMultiClient([]string{retired.url, n.lending.Validators[0].RPCURL}, verifier, 1)
 	require.NoError(t, err)
 	defer nodes.Close()
-	route := client.Route{NodeIndexes: []int{0}}
-	require.ErrorIs(t, nodes.CallNode(t.Context(), route, func(_ int, connection *client.Client) error {
+	require.ErrorIs(t, nodes.CallNode(t.Context(), client.Route{NodeIndexes: []int{0}}, func(_ int, connection *client.Client) error {
 		_, err := connection.SendTransactionVerified(t.Context(), n.signTransfer())
 		return err
 	}), client.ErrInvalidProof)
-	require.NoError(t, nodes.CallNode(t.Context(), route, func(_ int, connection *client.Client) error {
+	require.NoError(t, nodes.CallNode(t.Context(), client.Route{NodeIndexes: []int{1}}, func(_ int, connection *client.Client) error {
 		_, err := connection.GetVerifiedReceipt(t.Context(), common.HexToHash(oldHash))
 		return err
 	}), "a receipt from before the change")
