@@ -47,10 +47,8 @@ type NetworkChange struct {
 // minExpiryRulesVersion is the first version whose validators all decode NetworkChange.ExpiresAt.
 const minExpiryRulesVersion = 3
 
-// CanAllClientsDecodeExpiry reports whether every program that accepts the genesis file decodes NetworkChange.ExpiresAt.
-func (n *Network) CanAllClientsDecodeExpiry() bool {
-	return n.InitialRulesVersion >= minExpiryRulesVersion
-}
+// AllowsChangeExpiry reports whether the change that ends the epoch of n may have NetworkChange.ExpiresAt.
+func (n *Network) AllowsChangeExpiry() bool { return n.GetRulesVersion() >= minExpiryRulesVersion }
 
 // CheckExpiry fails with errkind.ErrInvalid if c has expired at timestamp.
 func (c *NetworkChange) CheckExpiry(timestamp Timestamp) error {
@@ -149,7 +147,7 @@ func (n *Network) buildNextSet(change *NetworkChange) (*quorum.Set, error) {
 	if change.RulesVersion < n.GetRulesVersion() {
 		return nil, errkind.Invalidf("rules_version is %d, expected at least %d", change.RulesVersion, n.GetRulesVersion())
 	}
-	if change.ExpiresAt != 0 && n.GetRulesVersion() < minExpiryRulesVersion {
+	if change.ExpiresAt != 0 && !n.AllowsChangeExpiry() {
 		return nil, errkind.Invalidf("expires_at needs rules version %d, but epoch %d has %d", minExpiryRulesVersion, n.Epoch(), n.GetRulesVersion())
 	}
 	hash, validators := change.Hash(), change.listKeys()

@@ -25,9 +25,9 @@ type Edits struct {
 // defaultValidity leaves new validators weeks to fetch the history.
 const defaultValidity = 30 * 24 * time.Hour
 
-// GetDefaultValidity returns the default of Edits.ValidFor. It is 0 if an expiry could stop the clients of an earlier release.
+// GetDefaultValidity returns the default of Edits.ValidFor. It is 0 if the rules of the current epoch have no expiry.
 func (o *Operator) GetDefaultValidity() time.Duration {
-	if o.Network.CanAllClientsDecodeExpiry() {
+	if o.Network.AllowsChangeExpiry() {
 		return defaultValidity
 	}
 	return 0

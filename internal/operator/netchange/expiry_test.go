@@ -1,0 +1,19 @@
+package netchange
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+func TestChangesExpireByDefault(t *testing.T) {
+	require.Positive(t, (&Operator{Network: protocoltest.NewFixture(t, 1).Network}).GetDefaultValidity())
+
+	original := protocoltest.NewFixture(t, 1, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 })
+	require.Zero(t, (&Operator{Network: original.Network}).GetDefaultValidity(), "rules without an expiry")
+	upgraded := original.EndEpoch(t, 1, original.Keys, func(change *protocol.NetworkChange) { change.RulesVersion = 3 })
+	require.Positive(t, (&Operator{Network: upgraded.Network}).GetDefaultValidity(), "an upgraded network")
+}
