@@ -45,10 +45,8 @@ type ValidatorReadiness struct {
 	// MaxRulesVersion is the highest rules version that the validator's program implements.
 	MaxRulesVersion uint32 `json:"maxRulesVersion"`
 	// CanSkipRecovery means that the validator will vote from the first block of the next epoch.
-	CanSkipRecovery bool `json:"canSkipRecovery"`
-	// MissingBlockCount counts the retained blocks, and MissingBranchCount the external branches, that it has yet to fetch.
-	MissingBlockCount  uint64 `json:"missingBlockCount"`
-	MissingBranchCount uint64 `json:"missingBranchCount"`
+	CanSkipRecovery bool          `json:"canSkipRecovery"`
+	History         HistoryReport `json:"history"`
 	// RetainedBlocks is its sync.retained_blocks; 0 keeps all.
 	RetainedBlocks uint64 `json:"retainedBlocks"`
 }

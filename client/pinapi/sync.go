@@ -33,7 +33,7 @@ type SyncStage string
 const (
 	// StageWaiting means that the node knows of no work, and has no recent certificate.
 	StageWaiting SyncStage = "waiting"
-	// StageHistoryPruned means that the node cannot catch up, because its peers have pruned its next block.
+	// StageHistoryPruned means that the node cannot catch up, because its peers lack a block that it must execute.
 	StageHistoryPruned    SyncStage = "history_pruned"
 	StageIndexing         SyncStage = "indexing"
 	StageExecuting        SyncStage = "executing"
@@ -55,13 +55,26 @@ type SyncStatus struct {
 	SecondsLeft *uint64 `json:"secondsLeft"`
 	// SnapshotHeight is the height of the last snapshot that this process installed, or 0.
 	SnapshotHeight uint64 `json:"snapshotHeight"`
-	// MissingBlockCount is the number of local blocks that are pruned, or not yet backfilled with their certificates.
+	// MissingBlockCount is the number of local blocks that are pruned, given up, or not yet backfilled with their certificates.
 	MissingBlockCount uint64 `json:"missingBlockCount"`
-	// MissingBranchCount is the number of external branches, pinned or orphaned, whose bodies may be missing.
+	// MissingBranchCount is the number of external branches, pinned or orphaned, whose bodies are missing and not given up.
 	MissingBranchCount uint64 `json:"missingBranchCount"`
-	// FirstRetainedHeight is the lowest block above the genesis that the node holds or will backfill.
-	// It is 0 if no history is pruned.
-	FirstRetainedHeight uint64 `json:"firstRetainedHeight"`
+	// FirstRetainedHeight follows the highest block that is pruned or given up. It is 0 if there is none.
+	FirstRetainedHeight uint64        `json:"firstRetainedHeight"`
+	History             HistoryReport `json:"history"`
+}
+
+// HistoryReport divides the history up to a node's head. Each field is a list such as "payloads:1-20,branches:2". Its kinds are
+// payloads, receipts and certificates by local height, bodies of the pinned chain by external height, and
+// orphaned branches by the number of their reorg, from 1.
+type HistoryReport struct {
+	Held string `json:"held"`
+	// Missing is what the node retains and waits for.
+	Missing string `json:"missing"`
+	// GivenUp is what it lacks, and its operator has given up.
+	GivenUp string `json:"givenUp"`
+	// Pruned is what sync.retained_blocks excludes.
+	Pruned string `json:"pruned"`
 }
 
 // PrunedHistory is the data of an error with CodeHistoryPruned.
@@ -82,7 +95,7 @@ func (s SyncStatus) String() string {
 	case StageSnapshotDownload:
 		text += fmt.Sprintf(", %.1f of %.1f MB", float64(s.Done)/1e6, float64(s.Total)/1e6)
 	case StageHistoryPruned:
-		text += fmt.Sprintf(", every connected validator has pruned block %d: connect to one with sync.retained_blocks = 0, "+
+		text += fmt.Sprintf(", no connected node has all blocks from %d on: connect to one with sync.retained_blocks = 0, "+
 			"or copy the directories of a stopped node that is current", s.Done+1)
 	case StageWaiting, StageSnapshotInstall, StageCurrent:
 	}

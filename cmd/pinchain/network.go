@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,15 @@ import (
 )
 
 const forceUsage = "continue although too few validators are ready; blocks may then stop, and only removed nodes may hold the history"
+
+// addGiveUpFlag makes --give-up set the given-up history of waiver.
+func addGiveUpFlag(command *cobra.Command, waiver *netchange.Waiver) {
+	var values []string
+	command.Flags().Func("give-up", "comma-separated `ranges` of history that no new validator has to hold, as the refusal names them", func(value string) error {
+		values = append(values, value)
+		return waiver.ParseGivenUp(strings.Join(values, ","))
+	})
+}
 
 func init() {
 	command := &cobra.Command{
@@ -70,23 +80,26 @@ func newNextKeyCommand() *cobra.Command {
 }
 
 func newCheckChangeCommand() *cobra.Command {
-	return newNetworkCommand("check CHANGE_FILE", "Show a change, serve its new validators, and fail unless a quorum of its validators is ready",
+	var waiver netchange.Waiver
+	command := newNetworkCommand("check CHANGE_FILE", "Show a change, serve its new validators, and fail unless they are ready and hold the history",
 		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
 			change, err := printChangeFile(command, operator, args[0])
 			if err != nil {
 				return err
 			}
-			readiness, err := printReadiness(command, operator, change)
+			readiness, err := printReadiness(command, operator, change, waiver)
 			if err != nil {
 				return err
 			}
 			return readiness.CheckQuorum()
 		})
+	addGiveUpFlag(command, &waiver)
+	return command
 }
 
 func newSignChangeCommand() *cobra.Command {
 	var hashText string
-	var isForced bool
+	var waiver netchange.Waiver
 	command := newNetworkCommand("sign CHANGE_FILE SIGNATURE_FILE", "Show a change, and write this validator's signature of it",
 		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
 			change, err := printChangeFile(command, operator, args[0])
@@ -96,7 +109,7 @@ func newSignChangeCommand() *cobra.Command {
 			if hash, err := lend.ParseHash(hashText); err != nil || hash != change.Hash() {
 				return fmt.Errorf("nothing is signed: --hash is %q, expected the change hash above once you have reviewed the change", hashText)
 			}
-			signature, err := operator.SignChange(command.Context(), change, isForced)
+			signature, err := operator.SignChange(command.Context(), change, waiver)
 			if err == nil {
 				err = netchange.WriteSignatureFile(args[1], signature)
 			}
@@ -107,13 +120,14 @@ func newSignChangeCommand() *cobra.Command {
 			return nil
 		})
 	command.Flags().StringVar(&hashText, "hash", "", "hash of the change that you have reviewed; without it, nothing is signed")
-	command.Flags().BoolVar(&isForced, "force", false, forceUsage)
+	command.Flags().BoolVar(&waiver.IsForced, "force", false, forceUsage)
+	addGiveUpFlag(command, &waiver)
 	return command
 }
 
 func newSubmitChangeCommand() *cobra.Command {
 	var timeout time.Duration
-	var isForced bool
+	var waiver netchange.Waiver
 	command := newNetworkCommand("submit CHANGE_FILE SIGNATURE_FILE...", "Apply a change that a quorum has signed, and wait for its epoch",
 		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
 			change, changeErr := operator.ReadChangeFile(args[0])
@@ -123,14 +137,15 @@ func newSubmitChangeCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			if err := operator.SubmitChange(ctx, change, signatures, isForced); err != nil {
+			if err := operator.SubmitChange(ctx, change, signatures, waiver); err != nil {
 				return addReadinessHint(err)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Change %s started epoch %d.\n", change.Hash(), change.Epoch)
 			return nil
 		})
 	command.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long to wait for the new epoch")
-	command.Flags().BoolVar(&isForced, "force", false, forceUsage)
+	command.Flags().BoolVar(&waiver.IsForced, "force", false, forceUsage)
+	addGiveUpFlag(command, &waiver)
 	return command
 }
 
@@ -146,8 +161,8 @@ func printChangeFile(command *cobra.Command, operator *netchange.Operator, path 
 	return change, nil
 }
 
-func printReadiness(command *cobra.Command, operator *netchange.Operator, change *protocol.NetworkChange) (netchange.Readiness, error) {
-	readiness, err := operator.ProbeValidators(command.Context(), change)
+func printReadiness(command *cobra.Command, operator *netchange.Operator, change *protocol.NetworkChange, waiver netchange.Waiver) (netchange.Readiness, error) {
+	readiness, err := operator.ProbeValidators(command.Context(), change, waiver)
 	if err == nil {
 		fmt.Fprint(command.OutOrStdout(), "\n", readiness.DescribeValidators())
 	}

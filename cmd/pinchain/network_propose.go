@@ -28,7 +28,7 @@ func newProposeCommand() *cobra.Command {
 	flags.Uint64Var(&p.edits.Limits.TransactionCount, "transaction-count", 0, "most transactions in a block (default: unchanged)")
 	flags.Uint64Var(&p.edits.Limits.TransactionBytes, "transaction-bytes", 0, "most bytes of transactions in a block (default: unchanged)")
 	flags.Uint32Var(&p.edits.RulesVersion, "rules-version", 0, "rules version to activate (default: unchanged)")
-	flags.DurationVar(&p.edits.ValidFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h if genesis.json has rules_version 3 or later)")
+	flags.DurationVar(&p.edits.ValidFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h from rules version 3 on)")
 	return command
 }
 
@@ -55,7 +55,7 @@ func (p *proposeFlags) proposeChange(command *cobra.Command, operator *netchange
 		return err
 	}
 	fmt.Fprint(command.OutOrStdout(), operator.DescribeChange(change))
-	_, err = printReadiness(command, operator, change)
+	_, err = printReadiness(command, operator, change, netchange.Waiver{})
 	return err
 }
 

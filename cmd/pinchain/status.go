@@ -118,8 +118,11 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 		printRow("Reason", "%s", status.SyncingReason)
 	}
 	printRow("Stage", "%s", status.Sync)
-	if sync := status.Sync; sync.MissingBlockCount+sync.MissingBranchCount > 0 {
-		printRow("Missing history", "%d blocks, %d external branches", sync.MissingBlockCount, sync.MissingBranchCount)
+	history := status.Sync.History
+	for _, row := range [][2]string{{"Held", history.Held}, {"Missing", history.Missing}, {"Given-up", history.GivenUp}, {"Pruned", history.Pruned}} {
+		if row[1] != "" {
+			printRow(row[0]+" history", "%s", row[1])
+		}
 	}
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
 	if status.RulesVersion > 0 { // A node of release 0.1.0 reports no epoch.

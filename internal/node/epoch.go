@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchoring"
 	"github.com/pinchain/pinchain/internal/node/bodyexchange"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
@@ -133,6 +135,9 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		FetchCurrentHeight:   func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
 		ObserveNetworkHeight: v.path.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
+		FetchAncestorHash: func(ctx context.Context, height protocol.Height) (common.Hash, error) {
+			return e.syncer.FetchAncestorHash(ctx, height)
+		},
 	}
 	var previousChanges *epochs.Service
 	if previous := v.getEpoch(); previous != nil {
@@ -156,8 +161,8 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 			heights := v.readiness.GetHeights()
 			return heights.Quorum > max(heights.Finalized, heights.Executed)
 		},
-		RetainedBlocks:      v.config.Sync.RetainedBlocks,
-		CountMissingHistory: func() (uint64, uint64) { return e.syncer.CountMissingHistory() },
+		RetainedBlocks: v.config.Sync.RetainedBlocks,
+		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.ReportHistory().FormatRanges() },
 	}, previousChanges)
 	return nil
 }

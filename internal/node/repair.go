@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
@@ -17,7 +18,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/shardstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
-	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -98,7 +98,7 @@ func (v *validator) checkSoleValidatorLog() error {
 // mayHaveHistoryPeers reports whether a node outside the validator set can connect and supply payloads.
 func (v *validator) mayHaveHistoryPeers() bool {
 	return len(v.config.Follower.AllowedKeys) > 0 ||
-		slices.ContainsFunc(v.listFormerValidators(v.network.Epochs.Latest().Load()), func(former statesync.FormerValidator) bool { return !former.IsOwn })
+		slices.ContainsFunc(epochs.ListFormerKeys(v.network.Epochs.Latest().Load()), func(key hexutil.Bytes) bool { return !v.keyring.hasIdentity(key) })
 }
 
 // checkSoleReplay fails if this node is the only validator, and lacks a payload above executedHeight in its log and its cold files.

@@ -32,6 +32,8 @@ type epochNetwork struct {
 	*syncNetwork
 	epoch    uint32
 	receipts []*types.Receipt
+	// waiver has the history that a validator may lack and still be ready.
+	waiver netchange.Waiver
 }
 
 func (n *epochNetwork) loadConfig(index int) node.Config {
@@ -82,11 +84,11 @@ func (n *epochNetwork) signChange(edits netchange.Edits, readyCount int, signers
 	var signatures []netchange.Signature
 	for _, operator := range operators {
 		require.EventuallyWithT(n.t, func(t *assert.CollectT) {
-			readiness, err := operator.ProbeValidators(n.t.Context(), change)
+			readiness, err := operator.ProbeValidators(n.t.Context(), change, n.waiver)
 			require.NoError(t, err)
 			require.Equal(t, readyCount, readiness.CountReady(), readiness.DescribeValidators())
 		}, waitTimeout, pollInterval)
-		signature, err := operator.SignChange(n.t.Context(), change, true)
+		signature, err := operator.SignChange(n.t.Context(), change, netchange.Waiver{IsForced: true})
 		require.NoError(n.t, err)
 		signatures = append(signatures, signature)
 	}
@@ -94,7 +96,7 @@ func (n *epochNetwork) signChange(edits netchange.Edits, readyCount int, signers
 	return func(ctx context.Context) error {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
-		return operators[0].SubmitChange(ctx, change, signatures, true)
+		return operators[0].SubmitChange(ctx, change, signatures, netchange.Waiver{IsForced: true})
 	}
 }
 
@@ -244,6 +246,7 @@ func TestNewValidatorJoinsAPrunedNetworkFromASnapshot(t *testing.T) {
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
 		return status.Sync.MissingBlockCount > transfer.BlockNumber.Uint64()
 	})
+	require.NoError(t, n.waiver.ParseGivenUp("payloads:1-1000000,receipts:1-1000000,certificates:1-1000000"))
 	require.NoError(t, n.signChange(netchange.Edits{Added: n.startJoiners(1)}, 2, 0)(t.Context()))
 	n.requireValidators(0, 1)
 	require.Contains(t, n.readLog(1), "installed a snapshot")

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/operator/netchange"
@@ -22,6 +23,28 @@ func (n *syncNetwork) disablePruning(index int) {
 }
 
 func hasCurrentStage(status pinapi.NodeStatus) bool { return status.Sync.Stage == pinapi.StageCurrent }
+
+// giveUpMissingHistory follows the runbook, and returns once the node is missing nothing. The ranges can change while it fetches the others.
+func (n *syncNetwork) giveUpMissingHistory(index int) pinapi.NodeStatus {
+	return n.waitUntil(index, func(status pinapi.NodeStatus) bool {
+		if missing := status.Sync.History.Missing; missing != "" {
+			// The command fails if the node has fetched the ranges meanwhile.
+			_ = newCommand("pinchain", "recover", "give-up-history", "--config", n.getPath(index, "node.toml"), "--ranges", missing).Run()
+			return false
+		}
+		return hasCurrentStage(status)
+	})
+}
+
+// waitUntilProvable returns once a node serves a valid proof of expected.
+func (n *syncNetwork) waitUntilProvable(index int, expected *types.Receipt) {
+	prover := n.Validators[index].Client
+	n.waitUntil(index, func(pinapi.NodeStatus) bool {
+		proof, err := prover.GetReceiptProof(n.t.Context(), expected.TxHash)
+		return err == nil && proof != nil
+	})
+	requireProvable(n.t, prover, expected)
+}
 
 // startNetworkWithGap returns 4 validators that have all lost a range of blocks, and a receipt below that range.
 // Only the first unprunedCount of them retain it.
@@ -39,7 +62,9 @@ func startNetworkWithGap(t *testing.T, unprunedCount int) (*syncNetwork, *types.
 		n.killValidator(index)
 		n.disablePruning(index)
 		n.startValidator(index)
-		require.Greater(t, n.waitUntil(index, hasCurrentStage).Sync.FirstRetainedHeight, lastHeight)
+		n.waitUntilProvable(index, old)
+		require.Equal(t, pinapi.StageBackfilling, n.waitUntil(index, isCurrent).Sync.Stage)
+		require.Greater(t, n.giveUpMissingHistory(index).Sync.FirstRetainedHeight, lastHeight)
 	}
 	return n, old
 }
@@ -50,8 +75,7 @@ func TestReceiptBelowAGapSurvivesTheReplacementOfItsFirstDisk(t *testing.T) {
 	n.killValidator(0, "data", "derived")
 	n.startValidator(0)
 	for index := range 2 {
-		n.waitUntil(index, hasCurrentStage)
-		requireProvable(t, n.Validators[index].Client, old)
+		n.waitUntilProvable(index, old)
 	}
 }
 
@@ -71,19 +95,52 @@ func TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator(t *testing.T) {
 	defer operator.Close()
 	change, err := operator.ProposeChange(edits)
 	require.NoError(t, err)
-	_, err = operator.SignChange(t.Context(), change, false)
-	require.ErrorIs(t, err, netchange.ErrNoQuorum)
+	_, err = operator.SignChange(t.Context(), change, netchange.Waiver{})
+	require.ErrorIs(t, err, netchange.ErrHistoryAtRisk)
 
 	require.NoError(t, submit(t.Context()))
 	n.waitUntil(holder, func(status pinapi.NodeStatus) bool { return status.Epoch == n.epoch })
 	n.killValidator(holder)
 	n.startValidator(successor)
 	n.waitUntil(successor, func(status pinapi.NodeStatus) bool {
-		return hasCurrentStage(status) || strings.Contains(n.readLog(successor), "former validators may hold")
+		return hasCurrentStage(status) || strings.Contains(n.readLog(successor), "no validator served the missing history")
 	})
 	require.False(t, hasCurrentStage(n.waitUntil(successor, isCurrent)))
 	n.startValidator(holder)
-	n.waitUntil(successor, hasCurrentStage)
+	n.waitUntilProvable(successor, old)
 	n.killValidator(holder)
 	requireProvable(t, n.Validators[successor].Client, old)
+}
+
+// The only holder of some blocks is removed and destroyed before its successor has them.
+func TestOperatorGivesUpTheHistoryOfADestroyedValidator(t *testing.T) {
+	runInParallel(t)
+	const successor = 1
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })}
+	lost := n.sendTransfer(0)
+	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
+		return status.Sync.FirstRetainedHeight > lost.BlockNumber.Uint64()
+	})
+	require.NoError(t, n.waiver.ParseGivenUp("payloads:1-1000000,receipts:1-1000000,certificates:1-1000000"))
+	require.NoError(t, n.signChange(netchange.Edits{Added: n.startJoiners(1), Removed: listNames(0)}, 1, 0)(t.Context()))
+	n.requireValidators(successor)
+	n.killValidator(0, "data", "derived")
+
+	o := &operator{t: t, configPath: n.getPath(successor, "node.toml")}
+	change := o.proposeChange()
+	require.Regexp(t, `lacks payloads:1-\d+,receipts:1-\d+`, o.runFailingNetworkCommand("check", change.path))
+	_, err := n.Validators[successor].Client.TransactionReceipt(t.Context(), lost.TxHash)
+	require.True(t, client.IsRetryable(err), "error %v", err)
+	for ranges, expected := range map[string]string{"": "which are payloads:1-", "branches:7": "which are payloads:1-", "blocks:1": "unknown kind"} {
+		require.Contains(t, runFailingProgram(t, "pinchain", "recover", "give-up-history", "--config", o.configPath, "--ranges", ranges), expected)
+	}
+
+	n.giveUpMissingHistory(successor)
+	n.killValidator(successor)
+	n.startValidator(successor)
+	n.waitUntil(successor, hasCurrentStage)
+	_, err = n.Validators[successor].Client.TransactionReceipt(t.Context(), lost.TxHash)
+	require.True(t, client.IsPruned(err), "error %v", err)
+	require.Regexp(t, `Given-up history +payloads:1-`, runProgram(t, "pinchain", "status", "--rpc", n.Validators[successor].RPCURL))
+	o.waitForCheck(change, "Ready +1 of 1")
 }

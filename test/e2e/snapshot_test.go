@@ -44,12 +44,15 @@ type syncNetwork struct {
 	nonce uint64
 }
 
-func startSyncNetwork(t *testing.T, validatorCount, outputCount int, editConfig func(*node.Config)) *syncNetwork {
+func startSyncNetwork(t *testing.T, validatorCount, outputCount int, editConfig func(*node.Config), genesisEdits ...func(*protocol.Genesis)) *syncNetwork {
 	directory := layout.Directory(t.TempDir())
 	require.NoError(t, devnet.Create(t.Context(), directory, devnet.CreateConfig{
 		ValidatorCount: validatorCount, History: powsim.HistoryConfig{UnspentOutputCount: outputCount},
 		EditGenesis: func(genesis *protocol.Genesis, _ *powsim.History) error {
 			genesis.Accounts = []protocol.Account{{Address: crypto.PubkeyToAddress(transferKey.PublicKey), Balance: uint256.NewInt(params.Ether)}}
+			for _, edit := range genesisEdits {
+				edit(genesis)
+			}
 			return nil
 		},
 	}))

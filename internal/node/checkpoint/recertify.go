@@ -2,7 +2,11 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -12,6 +16,9 @@ type receivedVote struct {
 	signer quorum.ValidatorIndex
 	vote   Vote
 }
+
+// linkTimeout bounds the download of headers for one vote, which the requester awaits for fetchTimeout. The next request continues it.
+const linkTimeout = fetchTimeout * 2 / 3
 
 // One peer can cause this many signatures on old blocks. Each takes 0.25 ms.
 const (
@@ -49,14 +56,14 @@ func (t *Tracker) collectVotes(ctx context.Context, height protocol.Height) (pro
 	defer cancel()
 	peers, set := t.config.Mesh.ListConnectedPeers(), t.config.Network.ValidatorSet
 	replies, replyCount := make(chan receivedVote, len(peers)+1), len(peers)
+	for _, peer := range peers {
+		go func() { replies <- receivedVote{peer, t.requestVote(ctx, peer, height)} }()
+	}
 	if t.config.Signer != nil {
 		if vote, err := t.signCertifiedBlock(height); err == nil {
 			replies <- receivedVote{t.config.Signer.Index(), vote}
 			replyCount++
 		}
-	}
-	for _, peer := range peers {
-		go func() { replies <- receivedVote{peer, t.requestVote(ctx, peer, height)} }()
 	}
 	votes := quorum.NewPool[protocol.BlockClaim](set, 1)
 	for range replyCount {
@@ -99,28 +106,35 @@ func (t *Tracker) signCertifiedBlock(height protocol.Height) (Vote, error) {
 	if certifiedHeight := t.certified.Load().Height; height == 0 || height > certifiedHeight {
 		return Vote{}, errkind.Unavailablef("block %d is outside the certified heights 1..%d", height, certifiedHeight)
 	}
-	if height < t.config.Network.GetFirstHeight() {
-		return t.signAncestor(height)
+	isAncestor := height < t.config.Network.GetFirstHeight()
+	if !isAncestor {
+		if vote, err := t.signBlock(height); !errors.Is(err, gaps.ErrMissing) {
+			return vote, err
+		}
 	}
-	return t.signBlock(height)
-}
-
-// signAncestor signs a hash that parent hashes link to the head, or that the state records.
-// The only evidence for a header below a gap may be a certificate of retired keys.
-func (t *Tracker) signAncestor(height protocol.Height) (_ Vote, err error) {
-	var block protocol.Checkpoint
-	if t.config.ListGaps().GetHighest().Last < height {
-		block.Height = height
-		block.BlockHash, err = t.getBlockHash(height)
-	} else if t.config.FindRecordedBlock != nil {
-		block, err = t.config.FindRecordedBlock(height)
-	}
+	blockHash, err := t.findLinkedHash(height)
 	if err != nil {
 		return Vote{}, err
 	}
-	if block.Height != height {
-		return Vote{}, errkind.Unavailablef("neither the stored headers nor the state link block %d to the head", height)
-	}
-	claim := protocol.BlockClaim{Checkpoint: protocol.Checkpoint{Height: height, BlockHash: block.BlockHash}, IsAncestor: true}
+	claim := protocol.BlockClaim{Checkpoint: protocol.Checkpoint{Height: height, BlockHash: blockHash}, IsAncestor: isAncestor}
 	return Vote{Checkpoint: claim.Checkpoint, Signature: t.config.Signer.Sign(claim.Statement())}, nil
+}
+
+// findLinkedHash returns a hash that parent hashes link to the head, or to a block that the state records.
+// The only evidence for a stored header below a gap may be a certificate of retired keys.
+func (t *Tracker) findLinkedHash(height protocol.Height) (common.Hash, error) {
+	if t.config.ListGaps().GetHighest().Last < height {
+		return t.getBlockHash(height)
+	}
+	if t.config.FindRecordedBlock != nil {
+		if recorded, err := t.config.FindRecordedBlock(height); err != nil || recorded.Height == height {
+			return recorded.BlockHash, err
+		}
+	}
+	if t.config.FetchAncestorHash == nil {
+		return common.Hash{}, errkind.Unavailablef("neither the stored headers nor the state link block %d to the head", height)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), linkTimeout)
+	defer cancel()
+	return t.config.FetchAncestorHash(ctx, height)
 }

@@ -37,7 +37,9 @@ const (
 	// movedHeightKey holds the RLP of the highest height that was moved.
 	movedHeightKey = "C"
 	// damagedHeightsKey holds the RLP of Store.damaged.
-	damagedHeightsKey  = "D"
+	damagedHeightsKey = "D"
+	// scrubbedHeightKey holds the RLP of the last height of the last file that ScrubFiles has read in its current pass.
+	scrubbedHeightKey  = "V"
 	failureLogInterval = time.Minute
 )
 

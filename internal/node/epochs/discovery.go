@@ -93,8 +93,7 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 		reply.Ends = reply.Ends[:1]
 	}
 	if request.Challenge != nil {
-		reply.Status.MissingBlockCount, reply.Status.MissingBranchCount = s.config.CountMissingHistory()
-		reply.Status.RetainedBlocks = s.config.RetainedBlocks
+		reply.Status.History, reply.Status.RetainedBlocks = s.config.ReportHistory(), s.config.RetainedBlocks
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
 	}
 	return protocol.MustEncodeRLP(&reply), nil

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"sync"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -28,11 +29,9 @@ type NodeStatus struct {
 	MaxRulesVersion uint32
 	// CanSkipRecovery states that the node will vote from the start of the next epoch.
 	CanSkipRecovery bool
-	// MissingBlockCount and MissingBranchCount are the result of Config.CountMissingHistory. Earlier releases
-	// cannot decode a value above 0, so only the reply to a challenge has them.
-	MissingBlockCount, MissingBranchCount uint64 `rlp:"optional"`
-	// RetainedBlocks is Config.RetainedBlocks. Only that reply has it too.
-	RetainedBlocks uint64 `rlp:"optional"`
+	// Only the reply to a challenge has these two, from Config.
+	History        pinapi.HistoryReport `rlp:"optional"`
+	RetainedBlocks uint64               `rlp:"optional"`
 }
 
 // ValidatorStatus is the status of the node at a proposed validator's address.

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -48,8 +49,8 @@ type Config struct {
 	IsQuorumAhead func() bool
 	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
 	RetainedBlocks uint64
-	// CountMissingHistory returns the retained blocks and the external branches that the node has yet to fetch.
-	CountMissingHistory func() (blockCount, branchCount uint64)
+	// ReportHistory returns the ranges of history that the node holds and lacks.
+	ReportHistory func() pinapi.HistoryReport
 	// FindIdentity returns the private half of identityKey, or nil if the node's key files lack it.
 	FindIdentity func(identityKey []byte) ed25519.PrivateKey
 	Logger       *slog.Logger

@@ -3,6 +3,7 @@ package epochs
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/duty"
@@ -54,9 +56,9 @@ func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochE
 	config := Config{
 		Network: network, Self: quorum.ValidatorIndex(self), Addresses: addresses[:len(network.Validators)], Store: newStore(vfs.NewMem()), Logger: discardLogger,
 		Finalized: new(watch.Value[*protocol.SealedPayload]), QuorumCertified: new(watch.Value[protocol.CertifiedCheckpoint]),
-		GetProgress:         func() (protocol.Height, bool) { return protocol.Height(self), true },
-		CountMissingHistory: func() (uint64, uint64) { return uint64(2 * self), uint64(self / 4) },
-		IsQuorumAhead:       func() bool { return false },
+		GetProgress:   func() (protocol.Height, bool) { return protocol.Height(self), true },
+		ReportHistory: func() pinapi.HistoryReport { return pinapi.HistoryReport{Missing: fmt.Sprint("branches:", self)} },
+		IsQuorumAhead: func() bool { return false },
 		// A node that lacks the requested key signs with its own.
 		FindIdentity: func([]byte) ed25519.PrivateKey { return keys.Identity },
 	}
@@ -155,7 +157,7 @@ func TestAnnouncedValidatorFollowsAndLearnsTheEnd(t *testing.T) {
 		require.ErrorIs(t, statuses[index].Err, expected, "validator %d", index)
 	}
 	require.EqualValues(t, 4, statuses[4].Height)
-	require.Equal(t, []uint64{8, 1}, []uint64{statuses[4].MissingBlockCount, statuses[4].MissingBranchCount})
+	require.Equal(t, "branches:4", statuses[4].History.Missing)
 
 	next := fixture.EndEpoch(t, 5, keys).Network
 	joiner.config.Finalized.Store(next.GetParentPayload())

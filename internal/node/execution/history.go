@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
@@ -146,6 +147,11 @@ func (c *Chain) MoveReceipts(ctx context.Context, limit protocol.Height) error {
 
 // CheckColdFiles is coldstore.Store.CheckFiles for the receipts.
 func (c *Chain) CheckColdFiles() error { return c.stores.blocks.CheckColdFiles() }
+
+// ScrubColdFiles is coldstore.Store.ScrubFiles for the receipts.
+func (c *Chain) ScrubColdFiles(ctx context.Context, limiter *rate.Limiter) error {
+	return c.stores.blocks.ScrubColdFiles(ctx, limiter)
+}
 
 // GetColdLoss returns the blocks whose receipts are in missing or damaged cold files.
 func (c *Chain) GetColdLoss() coldstore.Loss { return c.stores.blocks.GetColdLoss() }

@@ -29,7 +29,7 @@ const (
 	ChannelHistory               ChannelID = 9
 	ChannelHeightProbe           ChannelID = 10
 	ChannelCheckpointSignature   ChannelID = 11
-	ChannelPruneLimit            ChannelID = 12
+	ChannelGapReport             ChannelID = 12
 	ChannelExternalTip           ChannelID = 14
 	ChannelClock                 ChannelID = 15
 	ChannelConsensusVote         ChannelID = 16

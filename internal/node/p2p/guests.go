@@ -79,11 +79,6 @@ func (m *Mesh) SetGuests(joiningKeys, retiredKeys []hexutil.Bytes) {
 	}
 }
 
-// FindPeer returns the index of the validator or admitted follower with identityKey.
-func (m *Mesh) FindPeer(identityKey hexutil.Bytes) (index quorum.ValidatorIndex, isAdmitted bool) {
-	return m.authenticator.findIndex(identityKey)
-}
-
 // Followers is a mesh's links to its followers, for a service with IsServedByFollowers.
 type Followers struct{ Mesh *Mesh }
 

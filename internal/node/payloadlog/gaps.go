@@ -1,19 +1,13 @@
 package payloadlog
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
-	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
-
-// pruneLimitKey holds the RLP of the limit of the last PrunePayloads that deleted a payload, or of RaisePruneLimit.
-const pruneLimitKey = "P"
 
 // ListGaps returns the heights below the last payload that the log lacks.
 func (l *Log) ListGaps() gaps.Set { return l.gapTracker.Gaps().Load() }
@@ -66,28 +60,8 @@ func (l *Log) PrunePayloads(limit protocol.Height) error {
 	}
 	batch := l.db.NewBatch()
 	defer batch.Close()
-	if err := errors.Join(
-		batch.DeleteRange(encodeKey(pruned.First), encodeKey(pruned.Last+1), nil),
-		batch.Set([]byte(pruneLimitKey), protocol.MustEncodeRLP(limit), nil),
-	); err != nil {
+	if err := batch.DeleteRange(encodeKey(pruned.First), encodeKey(pruned.Last+1), nil); err != nil {
 		return err
 	}
 	return l.gapTracker.CommitGap(batch, pruned, pebble.NoSync)
-}
-
-// RaisePruneLimit durably records that the missing payloads up to limit are pruned or lost on every validator.
-func (l *Log) RaisePruneLimit(limit protocol.Height) error {
-	if stored, err := l.ReadPruneLimit(); err != nil || limit <= stored {
-		return err
-	}
-	return l.db.Set([]byte(pruneLimitKey), protocol.MustEncodeRLP(limit), pebble.Sync)
-}
-
-// ReadPruneLimit returns the height up to which payloads were last pruned, also in an earlier run, or 0.
-func (l *Log) ReadPruneLimit() (limit protocol.Height, err error) {
-	encoding, found, err := kvstore.Get(l.db, []byte(pruneLimitKey))
-	if found {
-		err = rlp.DecodeBytes(encoding, &limit)
-	}
-	return limit, classifyLogError(err)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -208,6 +209,11 @@ func (l *Log) Close() error { return l.db.Close() }
 
 // CheckColdFiles is coldstore.Store.CheckFiles.
 func (l *Log) CheckColdFiles() error { return classifyLogError(l.cold.CheckFiles()) }
+
+// ScrubColdFiles is coldstore.Store.ScrubFiles.
+func (l *Log) ScrubColdFiles(ctx context.Context, limiter *rate.Limiter) error {
+	return classifyLogError(l.cold.ScrubFiles(ctx, limiter))
+}
 
 // GetColdLoss returns the payloads whose cold files are missing or damaged.
 func (l *Log) GetColdLoss() coldstore.Loss { return l.cold.GetLoss() }

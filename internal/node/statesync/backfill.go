@@ -20,11 +20,11 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// maxRetryInterval bounds the doubling pause after a request for history that no validator answered.
-const maxRetryInterval = 5 * time.Minute
-
-// lossPollInterval is the period at which a node that has given up blocks polls the validators during that pause.
-const lossPollInterval = 5 * time.Second
+// The doubling pause after a failure has these limits. That for history is short, because one attempt asks at most 8 peers.
+const (
+	maxHistoryRetryInterval  = 20 * time.Second
+	maxSnapshotRetryInterval = 5 * time.Minute
+)
 
 // backoff schedules the retries of a fetch. Its zero value is due.
 type backoff struct {
@@ -35,18 +35,19 @@ type backoff struct {
 
 // observePeers makes b due if mesh has more peers than at the last call, because the new one may hold the history.
 func (b *backoff) observePeers(mesh *p2p.Mesh) {
-	previousCount := b.peerCount
-	if b.peerCount = len(mesh.ListConnectedPeers()) + len(p2p.Followers{Mesh: mesh}.ListConnectedPeers()); b.peerCount > previousCount {
+	peerCount := len(mesh.ListConnectedPeers()) + len(p2p.Followers{Mesh: mesh}.ListConnectedPeers())
+	if peerCount > b.peerCount {
 		b.retryTime = time.Time{}
 	}
+	b.peerCount = peerCount
 }
 
 func (b *backoff) resetInterval() { *b = backoff{peerCount: b.peerCount} }
 
 func (b *backoff) isDue() bool { return !time.Now().Before(b.retryTime) }
 
-func (b *backoff) recordFailure() {
-	b.interval = min(max(2*b.interval, pollInterval), maxRetryInterval)
+func (b *backoff) recordFailure(maxInterval time.Duration) {
+	b.interval = min(max(2*b.interval, pollInterval), maxInterval)
 	b.retryTime = time.Now().Add(b.interval)
 }
 
@@ -59,8 +60,8 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 	if err := s.backfillPreviousEpoch(ctx); err != nil {
 		return err
 	}
-	var retry backoff
-	lossPoll := rate.Sometimes{Interval: lossPollInterval}
+	retry := &s.historyRetry
+	warning := rate.Sometimes{Interval: historyWarnInterval}
 	for concurrency.Sleep(ctx, pollInterval) {
 		if s.config.Readiness.CheckCurrent() == nil {
 			if err := s.pruneHistory(); err != nil {
@@ -68,15 +69,8 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 			}
 		}
 		retry.observePeers(s.config.Mesh)
-		if !retry.isDue() {
-			lossPoll.Do(func() {
-				if s.pollRestoredBlocks(ctx) {
-					retry.retryTime = time.Time{}
-				}
-			})
-		}
 		// A new validator may wait for hours to be admitted, which must not lengthen its retry interval.
-		// For a gap that blocks execution, the backoff applies only to the warning.
+		// The backoff does not apply to a gap that blocks execution.
 		if retry.peerCount == 0 || (!retry.isDue() && !s.needsSkippedPayload()) {
 			continue
 		}
@@ -88,30 +82,16 @@ func (s *Syncer) maintainHistory(ctx context.Context) error {
 		case hasFetched:
 			retry.resetInterval() // A peer has the history, and limits its rate.
 		case retry.isDue():
-			retry.recordFailure()
-			s.config.Logger.Warn("no validator served the missing history", "pruned_by_all_up_to", s.pollPeerPruneLimit(ctx), "retry_in", retry.interval, "error", err)
-			// Otherwise all nodes could forget at once that these blocks are not merely skipped.
-			poll := s.lastPoll.Load()
-			if err := s.config.Payloads.RaisePruneLimit(s.listLostBlocks(poll.gapReport).LimitHeights(poll.offlinePruneLimit).GetHighest().Last); err != nil {
-				return err
-			}
-			if len(poll.offlineHolderKeys) > 0 {
-				s.config.Logger.Warn("former validators may hold the missing history: start their nodes, or list the keys of destroyed ones in follower.refused_keys",
-					"identity_keys", poll.offlineHolderKeys)
+			retry.recordFailure(maxHistoryRetryInterval)
+			s.pollGapReports(ctx)
+			if missing := s.ReportHistory().Missing; len(missing.ListBlocks()) > 0 {
+				warning.Do(func() {
+					s.config.Logger.Warn("no validator served the missing history: "+giveUpHint, "missing", missing.String(), "error", err)
+				})
 			}
 		}
 	}
 	return ctx.Err()
-}
-
-// pollRestoredBlocks renews lastPoll if it has lost blocks, and reports whether a peer may hold one of them again.
-func (s *Syncer) pollRestoredBlocks(ctx context.Context) bool {
-	lost := s.listLostBlocks(s.lastPoll.Load().gapReport)
-	if len(lost) == 0 {
-		return false
-	}
-	s.pollPeerPruneLimit(ctx)
-	return len(lost.RemoveSet(s.listLostBlocks(s.lastPoll.Load().gapReport))) > 0
 }
 
 // backfillPreviousEpoch does not wait for the first poll if this node entered the epoch without the last payloads of
@@ -148,31 +128,6 @@ func (s *Syncer) getPruneLimit() protocol.Height {
 	return executedHeight - min(executedHeight, retainedCount)
 }
 
-// getUnretainedHeight is getPruneLimit, or the highest missing height that every peer has pruned or lost.
-func (s *Syncer) getUnretainedHeight() protocol.Height {
-	return max(s.getPruneLimit(), s.listLostBlocks(s.lastPoll.Load().gapReport).GetHighest().Last)
-}
-
-// listUnfetchedBlocks returns the part of missing that this node retains and may yet obtain. A validator that is not
-// connected may hold the last copy of each block that it retains, unless the last poll had sourceCount validators.
-func (s *Syncer) listUnfetchedBlocks(missing gaps.Set, sourceCount int) gaps.Set {
-	poll := s.lastPoll.Load()
-	lost := poll.excludeOfflineHistory(s.listLostBlocks(poll.gapReport), sourceCount)
-	uncertifiable := poll.excludeOfflineHistory(s.listCertificatesBelowLoss(poll, lost), sourceCount).
-		AddSet(s.listLostCertificates(sourceCount).RemoveSet(s.listUnreadableBlocks()))
-	return missing.RemoveSet(lost).RemoveSet(uncertifiable).RemoveRange(gaps.Range{First: 1, Last: s.getPruneLimit()})
-}
-
-// listCertificatesBelowLoss returns the readable blocks up to the highest of lost for which no node of poll has a certificate.
-func (s *Syncer) listCertificatesBelowLoss(poll gapPoll, lost gaps.Set) gaps.Set {
-	return poll.Certificates.LimitHeights(lost.GetHighest().Last).RemoveSet(s.listUnreadableBlocks())
-}
-
-// listOwnGaps omits the records of a cold directory that is not mounted, and of files that cannot be opened.
-func (s *Syncer) listOwnGaps() (payloads, blocks gaps.Set) {
-	return addDefiniteLoss(s.config.Payloads.ListGaps(), s.config.Payloads.GetColdLoss()), addDefiniteLoss(s.config.Chain.ListGaps(), s.config.Chain.GetColdLoss())
-}
-
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.
 func (s *Syncer) listNeededGaps() (payloads, blocks gaps.Set) {
 	unneeded := gaps.Range{First: 1, Last: s.getPruneLimit()}
@@ -192,7 +147,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		meter                    rateMeter
 		payloadLimit, blockLimit protocol.Height = math.MaxUint64, math.MaxUint64
 	)
-	getGapReports := sync.OnceValue(func() gapReports { return s.fetchGapReports(ctx) })
+	getGapReports := sync.OnceValue(func() []gapReport { return s.pollGapReports(ctx) })
 	for {
 		payloads, blocks := s.listNeededGaps()
 		remaining := max(payloads.CountHeights(), blocks.CountHeights())
@@ -214,8 +169,7 @@ func (s *Syncer) backfillGaps(ctx context.Context) (hasFetched bool, failure err
 		switch {
 		case err == nil:
 			hasFetched = true
-			s.deletePeerLosses(gap)
-			s.lastPoll.Store(gapPoll{})
+			s.unservedHeight.Store(0)
 		case !errors.Is(err, errkind.ErrUnavailable) || ctx.Err() != nil || gap.Last > s.getExecutedHeight():
 			return hasFetched, err
 		default:
@@ -287,7 +241,7 @@ func (s *Syncer) findVerifiableBlock(ctx context.Context, heights gaps.Range) (p
 		}
 	}
 	if block.Height < heights.Last {
-		if linked, err := s.fetchAncestorHash(ctx, heights.Last); !errors.Is(err, errkind.ErrUnavailable) {
+		if linked, err := s.linkAcrossGap(ctx, heights.Last); !errors.Is(err, errkind.ErrUnavailable) {
 			return linked, err
 		}
 	}
@@ -295,29 +249,4 @@ func (s *Syncer) findVerifiableBlock(ctx context.Context, heights gaps.Range) (p
 		return block, errkind.Unavailablef("neither the state nor a certificate of this epoch has the hash of a block from %d to %d", heights.First, heights.Last)
 	}
 	return block, nil
-}
-
-// fetchAncestorHash follows the headers from the next stored block down to height, whose child is in a gap.
-// A peer that has lost cold records still has their headers.
-func (s *Syncer) fetchAncestorHash(ctx context.Context, height protocol.Height) (protocol.Checkpoint, error) {
-	missing, isMissing := errors.AsType[*gaps.MissingError](s.config.Chain.ListGaps().CheckStored(height+1, height+1))
-	if !isMissing {
-		return protocol.Checkpoint{}, errkind.Unavailablef("block %d is in no gap", height+1)
-	}
-	cursor := &s.headerCursor
-	if cursor.Height < height || cursor.Height > missing.Gap.Last {
-		child, err := s.config.Chain.GetHeader(missing.Gap.Last + 1)
-		if err != nil {
-			return protocol.Checkpoint{}, err
-		}
-		*cursor = protocol.Checkpoint{Height: missing.Gap.Last, BlockHash: child.ParentHash}
-	}
-	for cursor.Height > height {
-		headers, err := s.fetchHeaders(ctx, gaps.Range{First: height + 1, Last: cursor.Height}, cursor.BlockHash)
-		if err != nil {
-			return protocol.Checkpoint{}, err
-		}
-		*cursor = protocol.Checkpoint{Height: cursor.Height - protocol.Height(len(headers)), BlockHash: headers[len(headers)-1].ParentHash}
-	}
-	return *cursor, nil
 }

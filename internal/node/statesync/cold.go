@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -15,8 +16,23 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// coldRetryInterval is the pause after a failure of the cold directory, and the period of the search for missing files.
-const coldRetryInterval = time.Minute
+const (
+	// coldRetryInterval is the pause after a failure of the cold directory or a pass of scrubColdFiles, and the period of the search for missing files.
+	coldRetryInterval = time.Minute
+	// scrubBytesPerSecond is 675 GiB a day, about four times the growth of the history at the mission load.
+	scrubBytesPerSecond = 8 << 20
+)
+
+// scrubColdFiles finds damaged records that no client reads, while a peer may still have a copy.
+func (s *Syncer) scrubColdFiles(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, targetChunkBytes)
+	for pause := pollInterval; s.config.ColdDirectory != "" && concurrency.Sleep(ctx, pause); pause = coldRetryInterval {
+		if err := errors.Join(s.config.Payloads.ScrubColdFiles(ctx, limiter), s.config.Chain.ScrubColdFiles(ctx, limiter)); err != nil && ctx.Err() == nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // moveOldHistory moves payloads and receipts to the cold directory. While that fails they stay where they are.
 func (s *Syncer) moveOldHistory(ctx context.Context) error {
@@ -130,7 +146,7 @@ func (s *Syncer) findColdHeight(kind itemKind, heights gaps.Range) (height proto
 
 // findNextSourceHeight is findResumeHeight with the cold files as a further source. If they have
 // failed.Last, a header is missing, and only reports show where one exists again.
-func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports gapReports) protocol.Height {
+func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports []gapReport) protocol.Height {
 	peerHeight := findResumeHeight(failed, reports)
 	if coldHeight := s.findColdHeight(kind, gaps.Range{First: peerHeight + 1, Last: failed.Last}); coldHeight < failed.Last {
 		return max(peerHeight, coldHeight)

@@ -91,10 +91,7 @@ func TestNewDatabaseRestoresBlocksFromItsColdFilesAboveAMissingOne(t *testing.T)
 	h.replaceSourceChain()
 
 	h.startSyncers(append(h.servers, h.joiner)...)
-	h.waitForStatus(func(status pinapi.SyncStatus) bool {
-		limit, err := h.joiner.config.Payloads.ReadPruneLimit()
-		return err == nil && limit > 0 && status.Stage == pinapi.StageCurrent
-	})
+	h.giveUpMissingBlocks(lost, lost)
 	require.Equal(t, lost, h.joiner.config.Payloads.ListGaps())
 	require.Equal(t, lost, h.joiner.config.Chain.ListGaps())
 }
@@ -158,7 +155,7 @@ func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
 			}
 			h.startReplayBesideEmptyPeer(coldstore.FileBlocks)
 			require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
-			require.Empty(t, h.joiner.listUnreadableBlocks().LimitHeights(coldstore.FileBlocks))
+			require.Empty(t, h.joiner.ReportHistory().Missing.ListBlocks().LimitHeights(coldstore.FileBlocks))
 		})
 	}
 }

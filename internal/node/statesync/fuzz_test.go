@@ -27,10 +27,9 @@ func FuzzMessageCost(f *testing.F) {
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([]offer{{}}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{statePart, snapshotInterval}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{2 * statePart, snapshotInterval}))
-	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(pruneLimitRequest{IsForGaps: true}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(gapReport{PruneLimit: 2, Blocks: gaps.Set{{First: 1, Last: 2}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk, h.servers[0].servePruneLimit} {
+		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk, h.servers[0].serveGapReport} {
 			_ = costtest.Check(t, len(message), func() error {
 				_, err := serve(1, message)
 				return err

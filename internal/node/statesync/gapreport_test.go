@@ -2,9 +2,7 @@ package statesync
 
 import (
 	"context"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
@@ -13,10 +11,10 @@ import (
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
-	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/inventory"
+	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // deleteSourceRanges leaves the servers without the payloads and blocks of lost, and with all others.
@@ -49,19 +47,17 @@ func TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent(t *testing.T) {
 	h := newHarness(t, 1)
 	h.extendSource(snapshotInterval)
 	h.deleteSourceRanges(lost)
-	h.joiner.config.HasFormerValidators = true
 	h.startSyncers(append(h.servers, h.joiner)...)
-	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
+	require.EqualValues(t, 21, h.giveUpMissingBlocks(lost, lost).FirstRetainedHeight)
 	require.Equal(t, lost, h.joiner.config.Chain.ListGaps())
 	require.Equal(t, lost, h.joiner.config.Payloads.ListGaps())
-	require.EqualValues(t, 21, h.joiner.GetStatus().FirstRetainedHeight)
-	require.Eventually(t, func() bool {
-		limit, err := h.joiner.config.Payloads.ReadPruneLimit()
-		return err == nil && limit == 20
-	}, time.Minute, 20*time.Millisecond, "the loss is recorded for later epochs and runs")
+
+	restarted := h.joiner.config
+	restarted.Mesh = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0]
+	require.EqualValues(t, 21, New(restarted).GetStatus().FirstRetainedHeight, "the record outlasts the epoch and the process")
 }
 
-func TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent(t *testing.T) {
+func TestValidatorThatLostTheLastCopyOfAColdFileWaitsForItsOperator(t *testing.T) {
 	t.Parallel()
 	const prunedHeight = 100
 	h := newHarness(t, 1)
@@ -82,58 +78,23 @@ func TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent(t *testing.T) {
 	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
 	require.NoError(t, h.joiner.checkColdFiles())
 
-	require.Eventually(t, func() bool { return h.joiner.GetStatus().Stage == pinapi.StageCurrent }, time.Minute, 20*time.Millisecond)
-	require.EqualValues(t, prunedHeight, h.joiner.GetStatus().MissingBlockCount)
-	require.EqualValues(t, prunedHeight+1, h.joiner.GetStatus().FirstRetainedHeight)
-	blockCount, _ := h.joiner.CountMissingHistory()
-	require.Zero(t, blockCount)
+	status := h.giveUpMissingBlocks(gaps.Set{{First: 1, Last: prunedHeight}}, nil)
+	require.EqualValues(t, prunedHeight, status.MissingBlockCount)
+	require.EqualValues(t, prunedHeight+1, status.FirstRetainedHeight)
 }
 
-func TestMissingBlocksCountUntilEverySourceHasLostThem(t *testing.T) {
-	t.Parallel()
-	h := newHarness(t, 1)
-	h.extendSource(30)
-	h.deleteSourceRanges(gaps.Set{{First: 1, Last: 20}})
-	buildReport := func(pruneLimit, first, last protocol.Height) gapReport {
-		missing := gaps.Set{{First: first, Last: last}}
-		return gapReport{pruneLimit, missing, missing, missing, missing, nil}
-	}
-	s, pruned, skipped, holder := h.servers[0], buildReport(25, 1, 25), buildReport(0, 1, 20), buildReport(20, 11, 20)
-	for name, test := range map[string]struct {
-		reports             gapReports
-		upstreamCount       int
-		hasFormerValidators bool
-		expectedCount       uint64
-		expectedStage       pinapi.SyncStage
-	}{
-		"a peer holds blocks below its gap":    {gapReports{1: pruned, 2: pruned, 3: holder}, 0, true, 10, pinapi.StageBackfilling},
-		"a peer does not reply":                {gapReports{1: pruned, 2: pruned, 3: {}}, 0, false, 20, pinapi.StageBackfilling},
-		"all have skipped the blocks":          {gapReports{1: skipped, 2: skipped, 3: skipped}, 0, false, 0, pinapi.StageCurrent},
-		"a former validator may hold them":     {gapReports{1: skipped, 2: skipped, 3: pruned}, 0, true, 20, pinapi.StageBackfilling},
-		"the only upstream has pruned them":    {gapReports{1: pruned}, 1, false, 20, pinapi.StageCurrent},
-		"the only upstream still fetches them": {gapReports{1: skipped}, 1, false, 20, pinapi.StageBackfilling},
-		"one of two upstreams is offline":      {gapReports{1: pruned}, 2, false, 20, pinapi.StageBackfilling},
-	} {
-		s.config.UpstreamCount, s.config.HasFormerValidators = test.upstreamCount, test.hasFormerValidators
-		s.lastPoll.Store(s.combineGapReports(test.reports))
-		blockCount, _ := s.CountMissingHistory()
-		require.Equal(t, test.expectedCount, blockCount, name)
-		require.Equal(t, test.expectedStage, s.GetStatus().Stage, name)
-	}
-	require.EqualValues(t, 10, findResumeHeight(gaps.Range{First: 1, Last: 20}, gapReports{1: {}, 2: pruned, 3: holder}))
+func TestBackfillResumesAtTheHighestBlockThatAnyPeerMayHold(t *testing.T) {
+	pruned, holder := gapReport{Blocks: gaps.Set{{First: 1, Last: 25}}}, gapReport{Blocks: gaps.Set{{First: 11, Last: 20}}}
+	require.EqualValues(t, 10, findResumeHeight(gaps.Range{First: 1, Last: 20}, []gapReport{{}, pruned, holder}))
 }
 
-func TestGapReportDecodesAPruneLimitAndRefusesInvalidSets(t *testing.T) {
+func TestGapReportRefusesInvalidSets(t *testing.T) {
 	pruned := gaps.Set{{First: 1, Last: 300}}
-	report, err := decodeMessage[gapReport](protocol.MustEncodeRLP(protocol.Height(300)))
-	require.NoError(t, err)
-	require.Equal(t, gapReport{300, pruned, pruned, pruned, pruned, nil}, report)
-
 	var largest gaps.Set
 	for index := range protocol.Height(maxReportedGaps) {
 		largest = append(largest, gaps.Range{First: 1<<62 + 2*index, Last: 1<<62 + 2*index})
 	}
-	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, largest, largest, largest, largest, slices.Repeat([]retention{fullRetention}, quorum.MaxValidators+p2p.MaxGuests)})), maxGapReportBytes)
+	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, 1 << 62, largest, largest, largest})), maxGapReportBytes)
 	for _, invalid := range []gaps.Set{{{Last: 1}}, {{First: 2, Last: 1}}, {pruned[0], pruned[0]}, {{First: 1, Last: 1 << 63}}, largest.AddSet(pruned)} {
 		_, err := decodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
 		require.ErrorIs(t, err, errkind.ErrInvalid)
@@ -163,20 +124,6 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 	s.config.Chain = h.source.Chain
 	require.NoError(t, s.config.Chain.PruneBlocks(20)) // Only the joiner keeps these headers.
 	s.config.Checkpoints = certificatelessTracker{s.config.Checkpoints}
-	lost := gaps.Set{{First: 15, Last: 20}}
-	shared := gapReport{Blocks: lost, Certificates: gaps.Set{{First: 1, Last: 20}}}
-	require.Empty(t, s.listUnverifiableBlocks(shared))
-	shared.Headers = lost
-	require.Equal(t, gaps.Set{{First: 1, Last: 14}}, s.listUnverifiableBlocks(shared))
-
-	// The other validators hold the blocks that this one cannot verify.
-	shared.PruneLimit, shared.Retentions = 20, []retention{fullRetention}
-	reports := gapReports{}
-	for index := range quorum.ValidatorIndex(s.countOtherValidators()) {
-		reports[index+1] = shared
-	}
-	require.Equal(t, gaps.Set{{First: 1, Last: 20}}, s.storePoll(reports, s.losses.countConnections()).Blocks)
-	require.Equal(t, lost, s.getPeerLoss(1))
 
 	h.cluster.Start()
 	for _, height := range []protocol.Height{14, 5, 10} {
@@ -185,19 +132,56 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 		expected, err := h.joiner.config.Chain.GetHeader(height)
 		require.NoError(t, err)
 		require.Equal(t, protocol.Checkpoint{Height: height, BlockHash: expected.Hash()}, block)
+		hash, err := s.FetchAncestorHash(t.Context(), height)
+		require.NoError(t, err)
+		require.Equal(t, expected.Hash(), hash)
 	}
+	for index := range h.servers {
+		h.cluster.StopMesh(index + 1)
+	}
+	_, err := s.FetchAncestorHash(t.Context(), 5)
+	require.ErrorIs(t, err, errkind.ErrUnavailable, "no connected node has the headers above block 5")
 }
 
-func TestPollDuringTheBackoffFindsBlocksThatAPeerHoldsAgain(t *testing.T) {
+func TestGivenUpBlocksReturnOnceAPeerHoldsThem(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(20)
-	h.copyPayloads(20)
-	h.deleteSourceRanges(gaps.Set{{First: 1, Last: 10}})
-	h.cluster.Start()
-	s := h.servers[0]
-	s.lastPoll.Store(gapPoll{gapReport: gapReport{Payloads: s.config.Payloads.ListGaps()}, peerCount: len(h.servers)})
-	require.True(t, s.pollRestoredBlocks(t.Context()))
-	blockCount, _ := s.CountMissingHistory()
-	require.EqualValues(t, 10, blockCount)
+	h.extendSource(snapshotInterval)
+	block, err := h.source.Chain.GetBlock(10)
+	require.NoError(t, err)
+	payload, err := h.servers[0].config.Payloads.GetPayload(10)
+	require.NoError(t, err)
+	lost := gaps.Set{{First: 10, Last: 10}}
+	h.deleteSourceRanges(lost)
+	h.startSyncers(append(h.servers, h.joiner)...)
+	h.giveUpMissingBlocks(lost, lost)
+
+	require.NoError(t, h.servers[0].config.Payloads.BackfillPayloads([]*protocol.SealedPayload{payload}))
+	require.NoError(t, h.source.Chain.BackfillBlocks([]*execution.Block{block}))
+	h.waitForJoiner()
+	require.Zero(t, h.joiner.GetStatus().FirstRetainedHeight)
+}
+
+// fixedCoverage replaces the unprovable blocks of a Checkpoints.
+type fixedCoverage struct {
+	Checkpoints
+	unprovable gaps.Set
+}
+
+func (f fixedCoverage) ListUnprovableBlocks() gaps.Set { return f.unprovable }
+
+func TestMissingCertificatesCountUntilTheyAreGivenUp(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(30)
+	s, lost := h.servers[0], gaps.Set{{First: 1, Last: 10}}
+	s.config.Checkpoints = fixedCoverage{s.config.Checkpoints, lost}
+	require.Equal(t, pinapi.StageBackfilling, s.GetStatus().Stage)
+	require.NoError(t, s.config.GivenUpFile.WriteRanges(inventory.Ranges{inventory.Certificates: lost}))
+	require.NoError(t, s.loadGivenUpRanges())
+	status := s.GetStatus()
+	require.Equal(t, pinapi.StageCurrent, status.Stage)
+	require.Equal(t, "certificates:1-10", status.History.GivenUp)
+	require.EqualValues(t, 10, status.MissingBlockCount)
+	require.Zero(t, status.FirstRetainedHeight)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +24,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/readiness"
@@ -122,9 +122,7 @@ func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	h.cluster = p2ptest.NewCluster(t, h.source.Fixture)
 	newSyncer := func(index int, config Config) *Syncer {
 		config.Mesh, config.Signer = h.cluster.Meshes[index], h.source.Signers[index]
-		config.RetentionFile = filepath.Join(t.TempDir(), "retention.json")
-		config.PeerLossFile = filepath.Join(t.TempDir(), "lost-blocks.json")
-		config.LostBranchFile = filepath.Join(t.TempDir(), "lost-branches.json")
+		config.GivenUpFile = inventory.NewGivenUpFile(t.TempDir())
 		return New(config)
 	}
 	for index := range executiontest.ValidatorCount - 1 {
@@ -203,4 +201,22 @@ func (h *harness) waitForJoiner() {
 		return h.joiner.config.Readiness.CheckCurrent() == nil && h.joiner.GetStatus().MissingBlockCount == 0
 	}, waitTimeout, 20*time.Millisecond)
 	require.Equal(h.t, h.source.Chain.Head().Load().Hash(), h.joiner.config.Chain.Head().Load().Hash())
+}
+
+// giveUpMissingBlocks waits until the joiner is current and misses exactly the payloads and receipts of these sets.
+// It requires the stage backfilling until it has given them up, as the operator's command does.
+func (h *harness) giveUpMissingBlocks(payloads, receipts gaps.Set) pinapi.SyncStatus {
+	require.EventuallyWithT(h.t, func(t *assert.CollectT) {
+		require.NoError(t, h.joiner.config.Readiness.CheckCurrent())
+		missing := h.joiner.ReportHistory().Missing
+		require.Equal(t, []gaps.Set{payloads, receipts}, missing[:inventory.Certificates])
+	}, waitTimeout, 20*time.Millisecond)
+	h.joiner.pollGapReports(h.t.Context())
+	status := h.joiner.GetStatus()
+	require.Equal(h.t, pinapi.StageBackfilling, status.Stage)
+	require.Zero(h.t, status.FirstRetainedHeight)
+
+	require.NoError(h.t, h.joiner.config.GivenUpFile.WriteRanges(inventory.Ranges{inventory.Payloads: payloads, inventory.Receipts: receipts}))
+	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
+	return h.joiner.GetStatus()
 }

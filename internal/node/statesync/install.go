@@ -36,6 +36,7 @@ func (s *Syncer) installSnapshot(ctx context.Context, selected *selectedSnapshot
 	s.hasInstalledChunks = true
 	s.needsAllBuilders.Store(false)
 	s.snapshotRetry.resetInterval()
+	s.historyRetry.resetInterval()
 	s.selector.recordInstallation()
 	s.config.Logger.Info("installed a snapshot", "height", s.installedHeight.Load(), "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil

@@ -13,9 +13,11 @@ import (
 // pollTimeout bounds one poll of the validators.
 const pollTimeout = 2 * time.Second
 
-// pollPeers sends the RLP of its request to every connected validator, and yields their replies as they
-// arrive. It yields the zero Reply for a validator that fails.
-func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, getRequest func(quorum.ValidatorIndex) any) iter.Seq2[quorum.ValidatorIndex, Reply] {
+// pollPeers sends the RLP of its request to each of peers, and yields their replies as they
+// arrive. It yields the zero Reply for a peer that fails.
+func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, peers []quorum.ValidatorIndex,
+	getRequest func(quorum.ValidatorIndex) any,
+) iter.Seq2[quorum.ValidatorIndex, Reply] {
 	type response struct {
 		peer  quorum.ValidatorIndex
 		reply Reply
@@ -23,7 +25,6 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 	return func(yield func(quorum.ValidatorIndex, Reply) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		peers := s.config.Mesh.ListConnectedPeers()
 		responses := make(chan response, len(peers))
 		for _, peer := range peers {
 			go func() {

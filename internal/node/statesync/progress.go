@@ -1,15 +1,13 @@
 package statesync
 
 import (
-	"cmp"
 	"log/slog"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/inventory"
 )
 
 const (
@@ -85,30 +83,17 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 	}
 }
 
-func (s *Syncer) listIncompleteBlocks() gaps.Set {
-	return s.listUnreadableBlocks().AddSet(s.config.Checkpoints.ListUnprovableBlocks())
-}
-
-func (s *Syncer) listUnreadableBlocks() (missing gaps.Set) {
-	chain, payloads := s.config.Chain, s.config.Payloads
-	return missing.AddSet(slices.Concat(chain.ListGaps(), payloads.ListGaps(), chain.GetColdLoss().Heights, payloads.GetColdLoss().Heights))
-}
-
-// CountMissingHistory returns the retained blocks and the external branches that this node has yet to fetch, in any stage.
-// A follower may become a validator, so this includes the blocks that only its upstream validators are known to lack.
-func (s *Syncer) CountMissingHistory() (blockCount, branchCount uint64) {
-	return s.listUnfetchedBlocks(s.listIncompleteBlocks(), s.countOtherValidators()).CountHeights(), s.orphans.countObtainableBranches()
-}
-
 // GetStatus returns the state and the stage that this node is in.
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
-	missing := s.listIncompleteBlocks()
-	state, unretained := s.config.Readiness.GetState(), gaps.Range{First: 1, Last: s.getUnretainedHeight()}
-	status := s.getStage(state, s.listUnfetchedBlocks(missing, cmp.Or(s.config.UpstreamCount, s.countOtherValidators())).CountHeights())
-	status.State, status.SnapshotHeight = state, s.installedHeight.Load()
-	status.MissingBlockCount, status.MissingBranchCount = missing.CountHeights(), s.orphans.countMissingBranches()
-	if !unretained.IsEmpty() {
-		status.FirstRetainedHeight = uint64(unretained.Last) + 1
+	state, report := s.config.Readiness.GetState(), s.ReportHistory()
+	status := s.getStage(state, report.Missing.ListBlocks().CountHeights())
+	status.State, status.SnapshotHeight, status.History = state, s.installedHeight.Load(), report.FormatRanges()
+	status.MissingBlockCount = report.ListAbsent().ListBlocks().CountHeights()
+	// The pinned chain counts as one branch.
+	status.MissingBranchCount = report.Missing[inventory.Branches].CountHeights() + min(report.Missing[inventory.Bodies].CountHeights(), 1)
+	unretained := report.Pruned.AddRanges(report.GivenUp)
+	if last := unretained[inventory.Payloads].AddSet(unretained[inventory.Receipts]).GetHighest().Last; last > 0 {
+		status.FirstRetainedHeight = uint64(last) + 1
 	}
 	return status
 }

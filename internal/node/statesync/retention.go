@@ -2,37 +2,14 @@ package statesync
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // maxReplayStall is the time without an executed or indexed block after which replay cannot save the history either.
 const maxReplayStall = 2 * time.Minute
-
-// pruneLimitRequest is a request on p2p.ChannelPruneLimit, in RLP. Earlier releases send an empty one, and ignore its content.
-type pruneLimitRequest struct {
-	// IsForSkip asks for the highest height that the receiver may fail to serve while a node with RetainedBlocks needs it.
-	IsForSkip      bool   `rlp:"optional"`
-	RetainedBlocks uint64 `rlp:"optional"`
-	// IsForGaps asks for a gapReport instead of a height.
-	IsForGaps bool `rlp:"optional"`
-}
-
-// getSkipLimit answers a request with IsForSkip. pruneLimit is the reply without it.
-func (s *Syncer) getSkipLimit(request pruneLimitRequest, pruneLimit protocol.Height) protocol.Height {
-	switch own := s.config.RetainedBlocks; {
-	case own > 0 && (request.RetainedBlocks == 0 || own < request.RetainedBlocks):
-		return math.MaxUint64
-	case pruneLimit <= s.getPruneLimit():
-		return 0
-	default:
-		return pruneLimit
-	}
-}
 
 // skipGuard is the state of maySkipBlocks.
 type skipGuard struct {
@@ -57,7 +34,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.position, guard.advancedAt = position, time.Now()
 	}
 	executedHeight := s.getExecutedHeight()
-	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollPeerPruneLimit(ctx) > executedHeight && !s.adoptColdPayloads()) {
+	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollUnservedHeight(ctx) > executedHeight && !s.adoptColdPayloads()) {
 		guard.refusedSince = time.Time{}
 		return true
 	}
@@ -81,17 +58,24 @@ func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.
 	if networkHeight, retainedCount := s.config.Readiness.GetHeights().Network, protocol.Height(s.config.RetainedBlocks); retainedCount > 0 {
 		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
 	}
-	getRequest := func(quorum.ValidatorIndex) any {
-		return pruneLimitRequest{IsForSkip: true, RetainedBlocks: s.config.RetainedBlocks}
-	}
-	for _, limit := range pollPeers[*protocol.Height](ctx, s, s.pruneLimitService, getRequest) {
-		if limit != nil && *limit <= unneededHeight {
-			if missingCount--; missingCount == 0 {
+	// The zero report of a failed request would claim every block, so the replies are pointers.
+	for _, report := range pollPeers[*gapReport](ctx, s, s.gapReportService, s.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
+		if report != nil && report.retainsBlocksAbove(unneededHeight, s.config.RetainedBlocks) {
+			missingCount--
+			if missingCount == 0 {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// retainsBlocksAbove reports whether the sender has every block above height that a node with retainedBlocks needs, and keeps it as long.
+func (r *gapReport) retainsBlocksAbove(height protocol.Height, retainedBlocks uint64) bool {
+	if r.RetainedBlocks > 0 && (retainedBlocks == 0 || r.RetainedBlocks < retainedBlocks) {
+		return false
+	}
+	return r.Payloads.AddSet(r.Blocks).GetHighest().Last <= max(height, r.PruneLimit)
 }
 
 func (s *Syncer) isPayloadStored(height protocol.Height) bool {

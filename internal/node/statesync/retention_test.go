@@ -62,17 +62,15 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	require.True(t, maySkip(10, 10, 10, 10))
 }
 
-func TestOneClaimOfPruningMakesNoMissingBlockPruned(t *testing.T) {
+func TestPayloadIsUnservedOnlyIfEveryPeerLacksIt(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
-	h.extendSource(20)
-	require.NoError(t, h.source.Chain.PruneBlocks(10))
-	h.cluster.Start()
-	for index, expected := range []protocol.Height{0, 10} {
-		h.servers[index+1].config.RetainedBlocks = 10
-		h.servers[0].pollPeerPruneLimit(t.Context())
-		reply, err := h.servers[0].servePruneLimit(1, protocol.MustEncodeRLP(pruneLimitRequest{}))
-		require.NoError(t, err)
-		require.Equal(t, protocol.MustEncodeRLP(expected), reply)
+	for expected, retentions := range map[protocol.Height][]uint64{0: {10, 10, 0}, 5: {10, 10, 15}} {
+		h := newHarness(t, 1)
+		h.extendSource(20)
+		for index, server := range h.servers {
+			server.config.RetainedBlocks = retentions[index]
+		}
+		h.cluster.Start()
+		require.Equal(t, expected, h.joiner.pollUnservedHeight(t.Context()))
 	}
 }

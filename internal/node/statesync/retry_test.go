@@ -1,11 +1,9 @@
 package statesync
 
 import (
-	"bytes"
 	"context"
-	"log/slog"
-	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,16 +35,14 @@ func TestGapThatBlocksExecutionIsRetriedDuringTheBackoff(t *testing.T) {
 	h := newHarness(t, 1)
 	h.extendSource(3)
 	require.NoError(t, h.joiner.config.Payloads.SkipTo(h.servers[0].config.Payloads.Last().Load()))
-	blockCount, _ := h.joiner.CountMissingHistory()
-	require.EqualValues(t, 2, blockCount)
+	require.EqualValues(t, 2, h.joiner.GetStatus().MissingBlockCount)
 
-	var log bytes.Buffer
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	peer := &refusingPeer{failureCount + 1, cancel}
-	h.joiner.config.Logger, h.joiner.historyFetcher = slog.New(slog.NewTextHandler(&log, nil)), peerfetch.New(peer, peer)
+	h.joiner.historyFetcher = peerfetch.New(peer, peer)
 	h.cluster.Start()
 	require.Eventually(t, func() bool { return len(h.joiner.config.Mesh.ListConnectedPeers()) == len(h.servers) }, waitTimeout, pollInterval/100)
+	h.joiner.historyRetry = backoff{retryTime: time.Now().Add(time.Hour), peerCount: len(h.servers)}
 	require.ErrorIs(t, h.joiner.maintainHistory(ctx), context.Canceled)
-	require.Less(t, strings.Count(log.String(), "retry_in"), failureCount, "each warning starts a backoff")
 }

@@ -18,6 +18,21 @@ const (
 	maxSteadyIndexLag = 16
 )
 
+// selectRoute returns Settings.Route, unless that is unsafe or impossible for this node in this epoch.
+func (c Config) selectRoute() Route {
+	if c.Signer == nil && c.HasConfiguredUpstream {
+		return RouteReplay // A snapshot needs f+1 signers, which the upstream need not have.
+	}
+	route := c.Route
+	if route == RouteSnapshot && c.Readiness.CheckCurrent() == nil {
+		route = RouteAuto // A node that enters an epoch on time must not suspend its execution.
+	}
+	if route == RouteAuto && c.NeedsEveryBlock {
+		return RouteReplay
+	}
+	return route
+}
+
 // replayProgress is one observation of the replay route.
 type replayProgress struct {
 	// executed counts local blocks, and indexed counts external ones.

@@ -209,7 +209,7 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 		}
 		return offerRequest{Part: current.part}
 	}
-	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, getRequest) {
+	for peer, offers := range pollPeers[[]offer](ctx, s, s.offerService, s.config.Mesh.ListConnectedPeers(), getRequest) {
 		if offers == nil { // An empty list decodes to a non-nil slice.
 			result.failureCount++
 		}

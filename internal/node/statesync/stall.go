@@ -12,7 +12,6 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
@@ -54,7 +53,7 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		}
 		// After a loss of the payload log alone, execution is ahead of it, and needs no payload that it has executed.
 		finalizedHeight := max(heights.Finalized, min(heights.Executed, heights.Network-1))
-		if s.pollPeerPruneLimit(ctx) > finalizedHeight {
+		if s.pollUnservedHeight(ctx) > finalizedHeight {
 			continue
 		}
 		skippedHeight, err := s.skipToCertifiedPayload(ctx, finalizedHeight, heights.Network)
@@ -142,36 +141,5 @@ func (s *Syncer) isNextPayloadPruned() bool {
 
 func (s *Syncer) isReplayImpossible() bool {
 	next := s.getExecutedHeight() + 1
-	return !s.isPayloadStored(next) && next <= s.lastPoll.Load().PruneLimit
-}
-
-// pollPeerPruneLimit updates lastPoll, and returns the height up to which every connected validator claims to
-// have pruned. One that does not reply counts as keeping all.
-func (s *Syncer) pollPeerPruneLimit(ctx context.Context) protocol.Height {
-	connectionCount := s.losses.countConnections()
-	return s.storePoll(s.fetchGapReports(ctx), connectionCount).PruneLimit
-}
-
-// servePruneLimit replies with the RLP of the highest height that this node does not retain, that it has lost with a cold file, or that it
-// lacks and it or f+1 validators have pruned. Waiting for all peers to report that would let two such nodes wait for each other.
-func (s *Syncer) servePruneLimit(_ quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
-	request, err := decodeMessage[pruneLimitRequest](encoding)
-	if err != nil {
-		return nil, err
-	}
-	formerLimit, err := s.config.Payloads.ReadPruneLimit()
-	if err != nil {
-		return nil, err
-	}
-	payloads, blocks := s.listOwnGaps()
-	pruned := payloads.AddSet(blocks).LimitHeights(max(formerLimit, s.lastPoll.Load().confirmedPruneLimit))
-	deleted := addDefiniteLoss(addDefiniteLoss(pruned, s.config.Payloads.GetColdLoss()), s.config.Chain.GetColdLoss())
-	limit := max(s.getUnretainedHeight(), deleted.LimitHeights(s.getExecutedHeight()).GetHighest().Last)
-	if request.IsForGaps {
-		return protocol.MustEncodeRLP(s.buildGapReport(limit)), nil
-	}
-	if request.IsForSkip {
-		limit = s.getSkipLimit(request, limit)
-	}
-	return protocol.MustEncodeRLP(limit), nil
+	return !s.isPayloadStored(next) && next <= s.unservedHeight.Load()
 }

@@ -83,14 +83,14 @@ func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) 
 	require.Empty(t, h.joiner.config.Chain.ListGaps())
 }
 
-func TestBackfillEndsAtTheHistoryThatAllPeersHavePruned(t *testing.T) {
+func TestHistoryThatAllPeersHavePrunedIsMissingUntilItIsGivenUp(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
 	h.extendSource(snapshotInterval)
 	h.pruneSource(10)
 	h.startSyncers(append(h.servers, h.joiner)...)
-	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
-	status := h.joiner.GetStatus()
+	pruned := gaps.Set{{First: 1, Last: 10}}
+	status := h.giveUpMissingBlocks(pruned, pruned)
 	require.EqualValues(t, 11, status.FirstRetainedHeight)
 	require.EqualValues(t, 10, status.MissingBlockCount)
 }
@@ -111,6 +111,7 @@ func TestBacklogThatTheWholeNetworkSharesIsReportedAsExecuting(t *testing.T) {
 	require.NoError(t, s.config.Payloads.Append(h.source.NewPayload(h.source.GetHeadPayload(), nil).Seal()))
 	for _, state := range []pinapi.NodeState{pinapi.StateBacklog, pinapi.StateSyncing} {
 		s.config.Readiness = fixedState{s.config.Readiness, state}
-		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2, MissingBranchCount: 1}, s.GetStatus())
+		status := s.GetStatus()
+		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2, MissingBranchCount: 1, History: status.History}, status)
 	}
 }

@@ -13,6 +13,7 @@
 //   - The payload log, the index and the chain each commit atomically, in that order. After a crash
 //     between them, either route continues.
 //   - A snapshot skips a retained block that no peer retains only if replay cannot derive it.
+//   - Missing history is requested without end. Only the operator gives it up, in Config.GivenUpFile.
 //   - No snapshot is built unless a validator asks for one.
 package statesync
 
@@ -25,6 +26,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -33,6 +35,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
@@ -67,22 +70,13 @@ type Config struct {
 	Settings
 	Network *protocol.Network
 	Signer  *quorum.Signer
-	// UpstreamCount is the number of validators that a follower dials, and 0 on a validator.
-	UpstreamCount int
-	// HasFormerValidators is set once a key has left the validator set. Its node may hold history that no validator has.
-	HasFormerValidators bool
-	// FormerValidators has those keys, in the same order on every node.
-	FormerValidators []FormerValidator
-	// AddressesByKey has the addresses of each current or former identity key, oldest first.
-	AddressesByKey map[string][]string
-	// LostBranchFile holds the local heights of the reorgs whose branches no validator has.
-	LostBranchFile string
+	// NeedsEveryBlock is set if the node keeps what a snapshot skips: old states, or the bodies of unpinned forks.
+	NeedsEveryBlock bool
+	// HasConfiguredUpstream is set if the node, while it is a follower, dials only some validators.
+	HasConfiguredUpstream bool
+	GivenUpFile           inventory.GivenUpFile
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
-	// RetentionFile is the path of the saved peerRetentions.
-	RetentionFile string
-	// PeerLossFile is the path of the saved peerLosses.
-	PeerLossFile string
 
 	Mesh        *p2p.Mesh
 	Payloads    *payloadlog.Log
@@ -103,10 +97,10 @@ type Syncer struct {
 	server          *server
 	reporter        reporter
 	installedHeight atomic.Uint64
-	// lastPoll is the last result of pollPeerPruneLimit, until a peer serves missing history.
-	lastPoll watch.Value[gapPoll]
-	// certificatePoll is the last poll of trackLostCertificates. It decides nothing about payloads and blocks.
-	certificatePoll watch.Value[gapPoll]
+	// unservedHeight is the highest payload that every peer lacked at the last poll, until a peer serves missing history.
+	unservedHeight watch.Value[protocol.Height]
+	// givenUp is the content of Config.GivenUpFile.
+	givenUp watch.Value[inventory.Ranges]
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
 	hasSnapshotFailed atomic.Bool
 	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
@@ -115,39 +109,41 @@ type Syncer struct {
 	hasInstalledChunks bool
 	// snapshotRetry lets replay continue after a failed download, because each attempt stops it.
 	snapshotRetry backoff
-	// headerCursor is the last block that fetchAncestorHash has verified, from which a retry continues.
-	headerCursor protocol.Checkpoint
+	// historyRetry belongs to maintainHistory.
+	historyRetry backoff
+	// recordedLinker starts at hashes in the state, and storedLinker at stored blocks. They share no
+	// result, because the only evidence for a block below a gap may be a certificate of retired keys.
+	recordedLinker, storedLinker ancestorLinker
 
-	offerService, chunkService, pruneLimitService *p2p.Service
-	historyFetcher                                *peerfetch.Fetcher
-	selector                                      routeSelector
-	orphans                                       orphanBackfill
-	guard                                         skipGuard
-	retentions                                    peerRetentions
-	losses                                        peerLosses
+	offerService, chunkService, gapReportService *p2p.Service
+	historyFetcher                               *peerfetch.Fetcher
+	selector                                     routeSelector
+	orphans                                      orphanBackfill
+	guard                                        skipGuard
 }
 
 // New registers with config.Mesh, which must not run yet.
 func New(config Config) *Syncer {
-	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}}
-	s.reporter.logger, s.orphans.config, s.orphans.getPruneLimit = config.Logger, config, s.getPruneLimit
+	config.Route = config.selectRoute()
+	s := &Syncer{config: config, server: newServer(config), selector: routeSelector{route: config.Route}, reporter: reporter{logger: config.Logger}}
 	s.guard.startHeight = config.Payloads.Last().Load().Height
-	s.orphans.countOtherValidators, s.orphans.failureCounts = s.countOtherValidators, make(map[protocol.Height]int)
-	s.orphans.orphanedHeights, s.orphans.quorumFailureCounts = make(map[bitcoin.Height]bool), make(map[protocol.Height]int)
+	s.recordedLinker, s.storedLinker = newAncestorLinker(s), newAncestorLinker(s)
+	s.orphans = orphanBackfill{
+		config: config, getPruneLimit: s.getPruneLimit, getGivenUpRanges: s.givenUp.Load,
+		warning: rate.Sometimes{Interval: historyWarnInterval}, orphanedHeights: make(map[bitcoin.Height]bool),
+	}
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
-			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory || id == p2p.ChannelPruneLimit,
+			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory || id == p2p.ChannelGapReport,
 		})
 	}
 	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
 	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
-	s.pruneLimitService = openService(p2p.ChannelPruneLimit, maxGapReportBytes, s.servePruneLimit)
+	s.gapReportService = openService(p2p.ChannelGapReport, maxGapReportBytes, s.serveGapReport)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
-	s.loadPeerRetentions()
-	s.loadPeerLosses()
-	s.orphans.loadLostBranches()
+	_ = s.loadGivenUpRanges() // watchGivenUpRanges repeats the read, and logs its error.
 	return s
 }
 
@@ -155,8 +151,8 @@ func New(config Config) *Syncer {
 func (s *Syncer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.server.run(ctx) })
-	group.Go(func() error { return s.trackPeerRetentions(ctx) })
-	group.Go(func() error { return s.trackLostCertificates(ctx) })
+	group.Go(func() error { return s.watchGivenUpRanges(ctx) })
+	group.Go(func() error { return s.scrubColdFiles(ctx) })
 	group.Go(func() error { return s.moveOldHistory(ctx) })
 	group.Go(func() error { return s.alternateRoutes(ctx) })
 	return group.Wait()
@@ -174,7 +170,7 @@ func (s *Syncer) alternateRoutes(ctx context.Context) error {
 		case errors.Is(err, errkind.ErrUnavailable):
 			s.hasSnapshotFailed.Store(true)
 			s.snapshotRetry.interval = max(s.snapshotRetry.interval, builderTimeout)
-			s.snapshotRetry.recordFailure()
+			s.snapshotRetry.recordFailure(maxSnapshotRetryInterval)
 			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "retry_in", s.snapshotRetry.interval, "error", err)
 		case err != nil:
 			return fmt.Errorf("install the snapshot of block %d: %w", selected.Height, err)

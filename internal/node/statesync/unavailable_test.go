@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-func TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned(t *testing.T) {
+func TestValidatorsThatStopPruningTogetherCanGiveUpThePrunedHistory(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
 	h.extendSource(20)
@@ -24,8 +24,8 @@ func TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned(t *testing.T)
 	config.Mesh, config.Signer = h.joiner.config.Mesh, h.joiner.config.Signer
 	h.joiner.config = config
 	h.startSyncers(append(h.servers, h.joiner)...)
-	h.waitForStatus(func(status pinapi.SyncStatus) bool { return status.Stage == pinapi.StageCurrent })
-	require.EqualValues(t, 11, h.joiner.GetStatus().FirstRetainedHeight)
+	pruned := gaps.Set{{First: 1, Last: 10}}
+	require.EqualValues(t, 11, h.giveUpMissingBlocks(pruned, pruned).FirstRetainedHeight)
 }
 
 func TestSnapshotRouteReplaysIfTheValidatorsRefuse(t *testing.T) {

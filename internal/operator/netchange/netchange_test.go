@@ -112,7 +112,7 @@ func proposeKeyReplacement(t testing.TB, operator *Operator, keyIndex int) *prot
 
 func collectSignatures(t *testing.T, operators []*Operator, change *protocol.NetworkChange) (signatures []Signature) {
 	for _, operator := range operators {
-		signature, err := operator.SignChange(t.Context(), change, true)
+		signature, err := operator.SignChange(t.Context(), change, Waiver{IsForced: true})
 		require.NoError(t, err)
 		signatures = append(signatures, signature)
 	}
@@ -176,25 +176,25 @@ func TestChangeWithoutAReadyQuorumIsNeitherSignedNorSubmitted(t *testing.T) {
 	change := proposeKeyReplacement(t, operators[0], 9)
 	for _, state := range []pinapi.ValidatorReadiness{{Error: "refused\x1b[2K"}, {MaxRulesVersion: 3}, {Current: true, MaxRulesVersion: 2}} {
 		fake.lastState.Store(state)
-		_, err := operators[0].SignChange(t.Context(), change, false)
+		_, err := operators[0].SignChange(t.Context(), change, Waiver{})
 		require.ErrorIs(t, err, ErrNoQuorum)
-		require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), false), ErrNoQuorum)
-		readiness, err := operators[0].ProbeValidators(t.Context(), change)
+		require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), Waiver{}), ErrNoQuorum)
+		readiness, err := operators[0].ProbeValidators(t.Context(), change, Waiver{})
 		require.NoError(t, err)
 		require.Regexp(t, `^Ready +2 of 4[^\x1b]*v2: [^\x1b]*v3: [^\x1b]*$`, readiness.DescribeValidators())
 	}
 	require.Zero(t, fake.submitCount.Load())
-	require.NoError(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), true))
+	require.NoError(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), Waiver{IsForced: true}))
 }
 
 func TestValidatorWithoutItsHistoryIsNotReady(t *testing.T) {
 	t.Parallel()
 	fake, operators := connectOperators(t)
 	withoutBlocks, withoutBranch := readyState, readyState
-	withoutBlocks.MissingBlockCount, withoutBranch.MissingBranchCount = 1, 1
+	withoutBlocks.History.Missing, withoutBranch.History.Missing = "receipts:1", "branches:1"
 	for _, state := range []pinapi.ValidatorReadiness{withoutBlocks, withoutBranch} {
 		fake.lastState.Store(state)
-		_, err := operators[0].SignChange(t.Context(), proposeKeyReplacement(t, operators[0], 9), false)
+		_, err := operators[0].SignChange(t.Context(), proposeKeyReplacement(t, operators[0], 9), Waiver{})
 		require.ErrorIs(t, err, ErrNoQuorum)
 	}
 }
@@ -205,9 +205,9 @@ func TestChangeWaitsForAQuorumThatCanEndTheEpoch(t *testing.T) {
 	require.NoError(t, err)
 	signatures := collectSignatures(t, operators, change)
 	fake.lastState.Store(pinapi.ValidatorReadiness{})
-	require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, signatures, false), ErrNoQuorum)
+	require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, signatures, Waiver{}), ErrNoQuorum)
 	fake.lastState.Store(readyState)
-	require.NoError(t, operators[0].SubmitChange(t.Context(), change, signatures, false))
+	require.NoError(t, operators[0].SubmitChange(t.Context(), change, signatures, Waiver{}))
 }
 
 func TestSubmitNeedsAQuorumOfValidSignaturesAndIsRepeatable(t *testing.T) {
@@ -223,24 +223,24 @@ func TestSubmitNeedsAQuorumOfValidSignaturesAndIsRepeatable(t *testing.T) {
 	} {
 		signatures := slices.Clone(valid)
 		edit(&signatures[2])
-		require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, signatures, false), errkind.ErrInvalid, name)
+		require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, signatures, Waiver{}), errkind.ErrInvalid, name)
 	}
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, operators[0].SubmitChange(canceled, change, valid, true), context.Canceled)
+	require.ErrorIs(t, operators[0].SubmitChange(canceled, change, valid, Waiver{IsForced: true}), context.Canceled)
 	require.Zero(t, fake.submitCount.Load())
 
-	require.NoError(t, operators[3].SubmitChange(t.Context(), change, valid, false))
+	require.NoError(t, operators[3].SubmitChange(t.Context(), change, valid, Waiver{}))
 	later := connectOperator(t, operators[0].config)
 	require.Equal(t, change.Validators, later.Validators)
 	for _, operator := range []*Operator{operators[0], later} {
-		require.NoError(t, operator.SubmitChange(t.Context(), change, valid, false))
-		require.ErrorIs(t, operator.SubmitChange(t.Context(), competing, foreign, false), ErrSuperseded)
+		require.NoError(t, operator.SubmitChange(t.Context(), change, valid, Waiver{}))
+		require.ErrorIs(t, operator.SubmitChange(t.Context(), competing, foreign, Waiver{}), ErrSuperseded)
 	}
 
 	reversal := proposeKeyReplacement(t, later, 1)
 	require.Contains(t, later.DescribeChange(reversal), "REUSED: a validator of epoch 0")
-	_, err := connectOperator(t, operators[1].config).SignChange(t.Context(), reversal, true)
+	_, err := connectOperator(t, operators[1].config).SignChange(t.Context(), reversal, Waiver{IsForced: true})
 	require.ErrorIs(t, err, ErrNotValidator)
 }
 
@@ -251,7 +251,7 @@ func TestSubmitTimeoutNamesAnUnreachableNode(t *testing.T) {
 	fake.server.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 8*pollInterval)
 	defer cancel()
-	err := operators[0].SubmitChange(ctx, change, signatures, true)
+	err := operators[0].SubmitChange(ctx, change, signatures, Waiver{IsForced: true})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 }

@@ -22,10 +22,10 @@ type Signature struct {
 	Signature hexutil.Bytes `json:"signature"`
 }
 
-// SignChange signs change with the node's key. Unless isForced, it fails with ErrNoQuorum if too few of the new validators are ready.
-func (o *Operator) SignChange(ctx context.Context, change *protocol.NetworkChange, isForced bool) (Signature, error) {
-	readiness, err := o.ProbeValidators(ctx, change)
-	if err == nil && !isForced {
+// SignChange signs change with the node's key. Unless waiver is forced, it fails as Readiness.CheckQuorum does.
+func (o *Operator) SignChange(ctx context.Context, change *protocol.NetworkChange, waiver Waiver) (Signature, error) {
+	readiness, err := o.ProbeValidators(ctx, change, waiver)
+	if err == nil && !waiver.IsForced {
 		err = readiness.CheckQuorum()
 	}
 	if err != nil {

@@ -25,14 +25,14 @@ const (
 var ErrSuperseded = errors.New("the change is superseded")
 
 // SubmitChange returns once the node runs in the epoch of change, also if that was so before the call. Unless
-// isForced, it fails with ErrNoQuorum if too few of the new validators are ready. If ctx ends, the change may still take effect.
-func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkChange, signatures []Signature, isForced bool) error {
+// waiver is forced, it fails as Readiness.CheckQuorum does. If ctx ends, the change may still take effect.
+func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkChange, signatures []Signature, waiver Waiver) error {
 	if change.Epoch <= o.Network.Epoch() {
 		return o.checkAppliedChange(ctx, change)
 	}
 	signed, err := combineSignatures(o.Network, change, signatures)
-	if err == nil && !isForced {
-		err = o.waitForPreparation(ctx, change)
+	if err == nil && !waiver.IsForced {
+		err = o.waitForPreparation(ctx, change, waiver)
 	}
 	if err != nil {
 		return err
@@ -61,9 +61,9 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 	return err
 }
 
-func (o *Operator) waitForPreparation(ctx context.Context, change *protocol.NetworkChange) error {
+func (o *Operator) waitForPreparation(ctx context.Context, change *protocol.NetworkChange, waiver Waiver) error {
 	for deadline := time.Now().Add(maxPreparationTime); ; concurrency.Sleep(ctx, pollInterval) {
-		readiness, err := o.ProbeValidators(ctx, change)
+		readiness, err := o.ProbeValidators(ctx, change, waiver)
 		if err == nil {
 			err = readiness.CheckQuorum()
 		}

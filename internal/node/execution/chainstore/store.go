@@ -22,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
@@ -221,6 +222,11 @@ func (s *Store) MoveReceipts(ctx context.Context, limit protocol.Height) error {
 // CheckColdFiles is coldstore.Store.CheckFiles.
 func (s *Store) CheckColdFiles() error {
 	return s.useDatabase(func(*pebble.DB) error { return s.cold.CheckFiles() })
+}
+
+// ScrubColdFiles is coldstore.Store.ScrubFiles.
+func (s *Store) ScrubColdFiles(ctx context.Context, limiter *rate.Limiter) error {
+	return s.useDatabase(func(*pebble.DB) error { return s.cold.ScrubFiles(ctx, limiter) })
 }
 
 // GetColdLoss returns the blocks whose cold files are missing or damaged.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -13,15 +14,13 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // backfillWindow bounds the old bodies of one branch behind which a new block can queue on a peer's connection.
 const backfillWindow = 8
-
-// exhaustiveFetchCount is the number of failed calls of Config.FetchFromValidators, each of which asks
-// up to 8 other validators, after which all have been asked. They take at least a minute.
-const exhaustiveFetchCount = 40
 
 // bodyQueue lists blocks whose bodies were missing, lowest first. They are fetched from the end, because
 // a reorg is likeliest to make the highest unobtainable.
@@ -47,12 +46,34 @@ type pinnedBodies struct {
 	checkedPin *headertree.Node
 }
 
+// listHeights takes a binary search for each range, because the queue can hold a whole chain. Its heights must be distinct.
+func (q *bodyQueue) listHeights() (heights gaps.Set) {
+	for nodes := q.nodes; len(nodes) > 0; {
+		first := nodes[0].Height()
+		count := sort.Search(len(nodes), func(index int) bool { return nodes[index].Height() != first+bitcoin.Height(index) })
+		heights = append(heights, gaps.Range{First: protocol.Height(first), Last: protocol.Height(nodes[count-1].Height())})
+		nodes = nodes[count:]
+	}
+	return heights
+}
+
 // HoldsPinnedBodies reports whether the store has every body of the chain of pinHash that pruning would keep.
 func (o *Observer) HoldsPinnedBodies(pinHash chainhash.Hash) bool {
 	pin := o.Headers().Get(pinHash)
-	if pin == nil {
-		return false
+	return pin != nil && len(o.listMissingBodies(pin)) == 0
+}
+
+// ListMissingPinnedBodies returns the height up to which this node retains no body of the chain of pin, and the
+// external heights above it whose bodies it may lack.
+func (o *Observer) ListMissingPinnedBodies(pin bitcoin.BlockRef) (prunedHeight bitcoin.Height, missing gaps.Set) {
+	node := o.Headers().Get(pin.Hash)
+	if node == nil {
+		return 0, missing.AddRange(gaps.Range{First: 1, Last: protocol.Height(pin.Height)})
 	}
+	return o.findRequiredHorizon(node).Height(), o.listMissingBodies(node)
+}
+
+func (o *Observer) listMissingBodies(pin *headertree.Node) gaps.Set {
 	horizon := o.findRequiredHorizon(pin)
 	isNeeded := func(node *headertree.Node) bool {
 		return node.Height() > horizon.Height() && !o.store.HasBody(node.Hash()) && pin.Contains(node)
@@ -60,32 +81,28 @@ func (o *Observer) HoldsPinnedBodies(pinHash chainhash.Hash) bool {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	fork := headertree.FindFork(cmp.Or(o.pinned.checkedPin, horizon), pin)
+	queued := o.pinned.missing.nodes
+	o.pinned.missing.nodes = queued[:sort.Search(len(queued), func(index int) bool { return queued[index].Height() > fork.Height() })]
 	for _, node := range headertree.ListPath(pin.Ancestor(max(fork.Height(), horizon.Height())), pin) {
 		if isNeeded(node) {
 			o.pinned.missing.nodes = append(o.pinned.missing.nodes, node)
 		}
 	}
 	o.pinned.checkedPin = pin
-	return len(o.pinned.missing.listNeeded(isNeeded)) == 0
+	o.pinned.missing.listNeeded(isNeeded) // This forgets the bodies that have arrived.
+	return o.pinned.missing.listHeights()
 }
 
-// ExpectsPinnedBody reports whether a missing body at height of a pinned chain is one that this node retains and may still obtain.
+// SetGivenUpBodies takes the external heights of the pinned bodies that the operator has given up. The requests for them continue.
+func (o *Observer) SetGivenUpBodies(heights gaps.Set) { o.givenUpBodies.Store(heights) }
+
+// ExpectsPinnedBody reports whether a missing body at height of a pinned chain is one that this node retains and waits for.
 func (o *Observer) ExpectsPinnedBody(height bitcoin.Height) bool {
 	o.mutex.Lock()
 	executedPin := o.Headers().Get(o.scheduler.executedPinHash)
 	o.mutex.Unlock()
-	return executedPin == nil || height > o.findRequiredHorizon(executedPin).Height() && !o.IsPinnedBackfillBlocked()
-}
-
-// IsPinnedBackfillBlocked reports whether every external peer has pruned the highest body that HoldsPinnedBodies
-// misses, and no validator has it either, as after an upgrade from a release that did not retain it. The requests continue.
-func (o *Observer) IsPinnedBackfillBlocked() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	s, missing := o.scheduler, o.pinned.missing.nodes
-	return len(missing) > 0 && s.isPrunedByAllPeers(missing[len(missing)-1]) && slices.ContainsFunc(s.branches, func(b *branch) bool {
-		return b.missing == &o.pinned.missing && b.pipelines[len(b.pipelines)-1].failureCount >= exhaustiveFetchCount
-	})
+	isGivenUp := o.givenUpBodies.Load().CheckStored(protocol.Height(height), protocol.Height(height)) != nil
+	return !isGivenUp && (executedPin == nil || height > o.findRequiredHorizon(executedPin).Height())
 }
 
 // BackfillPinnedBodies requests the bodies that HoldsPinnedBodies misses, from external peers and validators.
@@ -100,12 +117,11 @@ func (o *Observer) BackfillPinnedBodies(pinHash chainhash.Hash) error {
 
 // StoreOrphanedBranch restores the missing or damaged bodies and headers from tipHash down to forkHash,
 // exclusive, apart from those that are on the chain of pinHash again. If no validator delivers
-// a body, it returns errkind.ErrUnavailable, and asks the external peers in the background. Unless this is
-// an archive node, the branch instead ends at such a body if only archive nodes retain it.
-func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight bitcoin.Height, tipHash, forkHash, pinHash chainhash.Hash) error {
+// a body, it returns errkind.ErrUnavailable, and asks the external peers in the background.
+func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHash, forkHash, pinHash chainhash.Hash) error {
 	pin, err := o.getPinHeader(pinHash)
 	var headers []wire.BlockHeader
-	for hash, height := tipHash, tipHeight; err == nil && hash != forkHash; height-- {
+	for hash := tipHash; err == nil && hash != forkHash; {
 		if ctx.Err() != nil {
 			return errkind.Unavailablef("the verification of body %s was canceled", hash)
 		}
@@ -116,9 +132,6 @@ func (o *Observer) StoreOrphanedBranch(ctx context.Context, tipHeight bitcoin.He
 		}
 		if header, err = o.storeBody(ctx, hash); errors.Is(err, errkind.ErrUnavailable) {
 			o.updateScheduler(func(s *scheduler) { s.requestOrphanedBodies(hash, pin, time.Now()) })
-			if !o.config.Archive && height <= o.findGenesisHorizon(pin).Height() {
-				return o.store.Sync()
-			}
 		}
 		headers, hash = append(headers, header), header.PrevBlock
 	}

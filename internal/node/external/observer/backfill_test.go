@@ -13,8 +13,10 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func TestPinnedBodiesAreRetainedAndBackfilled(t *testing.T) {
@@ -24,10 +26,7 @@ func TestPinnedBodiesAreRetainedAndBackfilled(t *testing.T) {
 	pin := h.executePastUndoData()
 	h.stopObserver() // The pruning ends.
 	h.startObserver()
-	horizon := h.base.Ancestor(h.base.Ref.Height - testSpentWindow)
-	require.False(t, h.holdsBody(horizon))
-	require.False(t, h.ExpectsPinnedBody(horizon.Ref.Height))
-	retained := pin.ListBlocksAbove(horizon.Ref.Height)
+	retained := pin.ListBlocksAbove(0)
 	for _, block := range retained {
 		require.True(t, h.holdsBody(block), block.Ref)
 		require.NoError(t, h.store.DeleteBody(block.Ref.Hash)) // A snapshot brings no body.
@@ -51,7 +50,7 @@ func TestOrphanedBranchWithoutHeadersServesViewsAgain(t *testing.T) {
 			h.advanceTip(pin)
 			h.SetExecutedPin(pin.Ref.Hash)
 
-			require.NoError(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash))
+			require.NoError(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash))
 			require.NotNil(t, h.Headers().Get(orphan.Ref.Hash))
 			history := History{h.Observer}
 			history.RestoreOrphanedView(orphan.Ref.Hash)
@@ -74,7 +73,7 @@ func TestOrphanedBranchAlsoComesFromExternalPeers(t *testing.T) {
 	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(h.base.Ref.Height)))
 	require.NoError(t, h.store.DeleteBody(orphan.Parent.Ref.Hash))
 	storeBranch := func() error {
-		return h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash)
+		return h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash)
 	}
 	require.ErrorIs(t, storeBranch(), errkind.ErrUnavailable)
 	h.waitUntil("the branch is complete", func() bool { return storeBranch() == nil })
@@ -89,7 +88,7 @@ func TestTipFollowsPeersWhileThePinOfACurrentNodeStalls(t *testing.T) {
 	h.advanceTip(h.chain.MineEmptyBlocks(limit, 100))
 }
 
-func TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody(t *testing.T) {
+func TestPinnedBodyIsMissingUntilItIsGivenUpAndIsStillFetched(t *testing.T) {
 	runOnLink(t, 1, 1e9, func(h *harness, _ *peerstest.Link) {
 		h.nextConfig.RetainsPinnedBodies = true
 		h.startObserver()
@@ -112,17 +111,20 @@ func TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		}
-		backfillFor(time.Minute)
-		require.False(h.t, h.IsPinnedBackfillBlocked())
-		backfillFor(time.Minute)
-		require.True(h.t, h.IsPinnedBackfillBlocked())
+		backfillFor(2 * time.Minute)
+		height := protocol.Height(h.base.Ref.Height)
+		_, missing := h.ListMissingPinnedBodies(pin.Ref)
+		require.Equal(h.t, gaps.Set{{First: height, Last: height}}, missing)
+		require.True(h.t, h.ExpectsPinnedBody(h.base.Ref.Height))
+		h.SetGivenUpBodies(missing)
+		require.False(h.t, h.ExpectsPinnedBody(h.base.Ref.Height))
 		isHeld.Store(true)
 		backfillFor(5 * time.Second)
 		require.True(h.t, h.HoldsPinnedBodies(pin.Ref.Hash))
 	})
 }
 
-func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
+func TestOrphanedBranchNeedsItsBodiesBelowTheSpentWindowOfTheGenesisPin(t *testing.T) {
 	h := newHarness(t, 1)
 	orphan, fork := h.base, h.base.Ancestor(1)
 	pin, horizonHeight := h.chain.MineEmptyBlocks(fork, 111), orphan.Ref.Height-testSpentWindow
@@ -137,8 +139,8 @@ func TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain(t *testing.T) {
 	h.startObserver()
 	require.NoError(t, h.AddCertifiedHeaders(pin.ListHeadersAbove(0)))
 	for index, expected := range []error{errkind.ErrUnavailable, nil} {
-		prunedHeight.Store(horizonHeight + 1 - bitcoin.Height(index))
-		require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, fork.Ref.Hash, pin.Ref.Hash), expected)
+		prunedHeight.Store([]bitcoin.Height{horizonHeight, fork.Ref.Height}[index])
+		require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, fork.Ref.Hash, pin.Ref.Hash), expected)
 	}
 }
 
@@ -149,7 +151,7 @@ func TestOrphanedBranchWithADamagedBodyIsIncomplete(t *testing.T) {
 	h.advanceTip(orphan)
 	h.advanceTip(pin)
 	h.damageFile("/external/bodies/"+orphan.Ref.Hash.String(), 100)
-	require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Height, orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash), errkind.ErrUnavailable)
+	require.ErrorIs(t, h.StoreOrphanedBranch(t.Context(), orphan.Ref.Hash, h.base.Ref.Hash, pin.Ref.Hash), errkind.ErrUnavailable)
 }
 
 func TestDamagedRetainedBodyIsBackfilledAfterItsRequestExpires(t *testing.T) {

@@ -29,15 +29,3 @@ func TestDeepReorgBelowTheStartOfTheUndoLogNeedsNoBodyBelowItsFork(t *testing.T)
 	requestCount := h.countFirstBlockRequestsInReorgAtBase()
 	knownbug.ExpectFailure(t, "requests for block 1", func(t testing.TB) { require.Zero(t, requestCount, "requests for block 1") })
 }
-
-// After a reorg that forks below that body, no external peer has it, and an empty follower needs it to index the genesis pin.
-func TestValidatorRetainsTheBodiesBelowTheSpentWindowOfTheGenesisPin(t *testing.T) {
-	h := newHarness(t, 1)
-	h.nextConfig.RetainsPinnedBodies = true
-	h.startObserver()
-	h.executePastUndoData()
-	h.stopObserver() // The pruning ends.
-	h.startObserver()
-	isRetained := h.holdsBody(h.base.Ancestor(h.base.Ref.Height - testSpentWindow))
-	knownbug.ExpectFailure(t, "body below the spent window", func(t testing.TB) { require.True(t, isRetained, "body below the spent window") })
-}

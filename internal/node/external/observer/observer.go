@@ -36,6 +36,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -64,9 +65,9 @@ type Config struct {
 	Name        string
 	SpentWindow uint32
 	GenesisPin  bitcoin.BlockRef
-	// RetainsPinnedBodies makes the pruning of the pinned chain count from GenesisPin. A reorg of any
+	// RetainsPinnedBodies keeps the whole pinned chain, also below GenesisPin. A reorg of any
 	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
-	// The index then also keeps the undo log for those blocks.
+	// The index then also keeps the undo log from GenesisPin on.
 	RetainsPinnedBodies bool
 	// KeepsUndoLog keeps that log also without RetainsPinnedBodies, down to the height of SetFirstRetainedPin.
 	KeepsUndoLog bool
@@ -119,6 +120,8 @@ type Observer struct {
 	mutex     sync.Mutex
 	scheduler *scheduler
 	pinned    pinnedBodies
+	// givenUpBodies is the argument of SetGivenUpBodies.
+	givenUpBodies watch.Value[gaps.Set]
 
 	tip           watch.Value[*headertree.Node]
 	tipChangeTime watch.Value[time.Time]

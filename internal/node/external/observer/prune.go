@@ -8,25 +8,17 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
-// findWindowStart returns the ancestor of pin that precedes the spent window and the unflushed blocks at height.
-func (o *Observer) findWindowStart(pin *headertree.Node, height bitcoin.Height) *headertree.Node {
-	return pin.Ancestor(height - min(height, bitcoin.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
-}
-
-// findGenesisHorizon is findRequiredHorizon with Config.RetainsPinnedBodies and without Config.Archive.
-func (o *Observer) findGenesisHorizon(pin *headertree.Node) *headertree.Node {
-	return o.findWindowStart(pin, min(pin.Height(), o.config.GenesisPin.Height))
+// findWindowStart returns the ancestor of pin that precedes its spent window and its unflushed blocks.
+func (o *Observer) findWindowStart(pin *headertree.Node) *headertree.Node {
+	return pin.Ancestor(pin.Height() - min(pin.Height(), bitcoin.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
 }
 
 // findRequiredHorizon returns the highest ancestor of pin whose body this node does not retain.
 func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
-	if o.config.Archive {
+	if o.config.Archive || o.config.RetainsPinnedBodies {
 		return pin.Ancestor(0)
 	}
-	if o.config.RetainsPinnedBodies {
-		return o.findGenesisHorizon(pin)
-	}
-	return o.findWindowStart(pin, pin.Height())
+	return o.findWindowStart(pin)
 }
 
 // SetFirstRetainedPin takes the pin height of the first local block that is not pruned. A reorg that forks below it may rebuild the index.
@@ -45,7 +37,7 @@ func (o *Observer) PruneForkBodies(pinHeight bitcoin.Height, orphanedHeights map
 	if o.config.Archive || executedPin == nil || executedPin.Height() > pinHeight {
 		return nil
 	}
-	horizon := o.findWindowStart(executedPin, executedPin.Height())
+	horizon := o.findWindowStart(executedPin)
 	var liveTips, expiredTips []*headertree.Node
 	for _, tip := range o.Headers().ListTips(0) {
 		if tip.Height() > horizon.Height() || tip.HasMoreWork(horizon) {

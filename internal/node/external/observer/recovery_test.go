@@ -42,6 +42,9 @@ func (h *harness) countFirstBlockRequestsInDeepReorg(firstRetainedPin bitcoin.He
 // countFirstBlockRequestsInReorgAtBase replaces the chain of executePastUndoData.
 func (h *harness) countFirstBlockRequestsInReorgAtBase() int {
 	first := h.base.Ancestor(1)
+	if h.config.RetainsPinnedBodies {
+		require.NoError(h.t, h.store.DeleteBody(first.Ref.Hash)) // A rebuild of the index must request it.
+	}
 	h.waitUntil("block 1 is pruned", func() bool { return !h.holdsBody(first) })
 	requestCount := h.fakePeers[0].CountRequests(first)
 	tip := h.chain.MineEmptyBlocks(h.base, 610)

@@ -1,0 +1,80 @@
+package netchange
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+func buildState(retainedBlocks uint64, history pinapi.HistoryReport) validatorState {
+	reply := readyState
+	reply.RetainedBlocks, reply.History = retainedBlocks, history
+	return parseState(protocol.NamedValidator{Name: "v"}, reply)
+}
+
+func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
+	var (
+		complete    = buildState(0, pinapi.HistoryReport{})
+		stopped     = parseState(protocol.NamedValidator{Name: "v"}, pinapi.ValidatorReadiness{Error: "refused"})
+		pruning     = buildState(600, pinapi.HistoryReport{Pruned: "payloads:1-400,bodies:1-50"})
+		pruningLate = buildState(600, pinapi.HistoryReport{Pruned: "payloads:1-390,bodies:1-49"})
+		pruningLess = buildState(700, pinapi.HistoryReport{Pruned: "payloads:1-300,bodies:1-50"})
+		archive     = buildState(600, pinapi.HistoryReport{Pruned: "payloads:1-400"})
+		fetching    = buildState(0, pinapi.HistoryReport{Missing: "payloads:1-20,branches:1"})
+		incomplete  = buildState(0, pinapi.HistoryReport{GivenUp: "branches:1"})
+		invalid     = buildState(0, pinapi.HistoryReport{GivenUp: "everything"})
+		syncing     = complete
+	)
+	syncing.Current = false
+	for name, test := range map[string]struct {
+		// The new set has three times quorumMember.
+		quorumMember, lastMember, departing validatorState
+		// expectedFlag is the value of --give-up that the refusal names.
+		expectedFlag string
+	}{
+		"the new set holds everything":         {complete, stopped, stopped, ""},
+		"one new validator holds everything":   {pruning, complete, stopped, ""},
+		"all prune equally":                    {pruning, pruning, pruningLate, ""},
+		"all have given up the same branch":    {incomplete, incomplete, incomplete, ""},
+		"a stopped one may hold a branch":      {incomplete, incomplete, stopped, "branches:1"},
+		"a running one holds a branch":         {incomplete, incomplete, complete, "branches:1"},
+		"a stopped one may be unpruned":        {pruning, pruning, stopped, "pruned"},
+		"the only unpruned one leaves":         {pruning, pruning, complete, "pruned"},
+		"one that retains more leaves":         {pruning, pruning, pruningLess, "pruned"},
+		"the only holder of old bodies leaves": {pruning, pruning, archive, "pruned"},
+		"its successor is fetching":            {pruning, fetching, complete, "payloads:1-20"},
+		"its successor is stopped":             {pruning, stopped, complete, "pruned"},
+		"its successor is not current":         {pruning, syncing, complete, "pruned"},
+		"its report is invalid":                {incomplete, incomplete, invalid, "branches:1"},
+	} {
+		readiness := Readiness{
+			change:     &protocol.NetworkChange{Validators: make([]protocol.NamedValidator, 4)},
+			validators: []validatorState{test.quorumMember, test.quorumMember, test.quorumMember, test.lastMember},
+		}
+		require.NoError(t, readiness.CheckQuorum(), "%s, and every validator stays", name)
+		readiness.departing = []validatorState{test.departing}
+		if test.expectedFlag != "" {
+			require.ErrorIs(t, readiness.CheckQuorum(), ErrHistoryAtRisk, name)
+			require.Regexp(t, "--give-up "+test.expectedFlag+"$", readiness.CheckQuorum().Error(), name)
+			require.NoError(t, readiness.waiver.ParseGivenUp("payloads:2-20,branches:2"))
+			require.ErrorIs(t, readiness.CheckQuorum(), ErrHistoryAtRisk, "%s, and other history is given up", name)
+			require.NoError(t, readiness.waiver.ParseGivenUp(test.expectedFlag))
+		}
+		require.NoError(t, readiness.CheckQuorum(), name)
+	}
+}
+
+func TestValidatorThatLacksOnlyGivenUpHistoryIsReady(t *testing.T) {
+	readiness := Readiness{
+		change:     &protocol.NetworkChange{Validators: make([]protocol.NamedValidator, 1)},
+		validators: []validatorState{buildState(0, pinapi.HistoryReport{Missing: "receipts:5-9,branches:1"})},
+	}
+	require.NoError(t, readiness.waiver.ParseGivenUp("pruned, branches:1"))
+	require.ErrorIs(t, readiness.CheckQuorum(), ErrNoQuorum)
+	require.Contains(t, readiness.DescribeValidators(), "lacks receipts:5-9\n")
+	require.NoError(t, readiness.waiver.ParseGivenUp("receipts:1-9,branches:1"))
+	require.NoError(t, readiness.CheckQuorum())
+}
