@@ -19,6 +19,8 @@ const (
 	PeerSyncing PeerProblemKind = "syncing"
 	// PeerPruned means that the node needs a body that neither this peer nor another connected one serves.
 	PeerPruned PeerProblemKind = "pruned"
+	// PeerMissingBlock means that the peer keeps failing to deliver a needed body whose header it has announced.
+	PeerMissingBlock PeerProblemKind = "missing_block"
 	// PeerRolledBack means that the peer has left a block for a chain without more work, as after invalidateblock.
 	PeerRolledBack PeerProblemKind = "rolled_back"
 	// PeerNoRelay means that neither this peer nor another connected one accepts transactions.

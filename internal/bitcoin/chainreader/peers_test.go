@@ -114,6 +114,12 @@ func TestOldBodyIsNotRequestedFromAPrunedPeer(t *testing.T) {
 		require.ErrorIs(t, err, errkind.ErrUnavailable)
 		require.ErrorContains(t, err, "is pruned")
 		require.Zero(t, started[0].CountRequests(tip.Ancestor(6)))
+
+		started[0].SetBehavior(peerstest.Behavior{})
+		require.Eventually(t, func() bool {
+			scanned, err := f.Scan(t.Context(), &c.cursor, c)
+			return err == nil && scanned.Hash() == tip.Ref.Hash
+		}, time.Minute, time.Second, "the scan continues once the peer is a full node")
 	})
 }
 

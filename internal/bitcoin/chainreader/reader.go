@@ -172,8 +172,11 @@ func (r *Reader) FetchBlock(ctx context.Context, node *headertree.Node) (*btcuti
 		peer := (first + offset) % peerCount
 		if !r.GetStatus(peer).ServesBlock(node.Height(), peerHandler{r}.GetLocatorStart(peer)) {
 			causes = append(causes, fmt.Sprintf("; %s: %s", r.addresses[peer], peers.DescribePruning(node)))
+			r.RecheckServices(peer)
 		} else if block := r.fetchFromPeer(ctx, peer, node.Hash()); block != nil {
 			return block, nil
+		} else {
+			causes = append(causes, fmt.Sprintf("; %s: it did not deliver the block", r.addresses[peer]))
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err

@@ -40,6 +40,8 @@ type connection struct {
 	version *wire.MsgVersion
 	// blockRequestCount is the number of unanswered requests. Further answers are dropped.
 	blockRequestCount atomic.Int64
+	// serviceChecks carries the calls of Set.RecheckServices. It has no buffer, so an old call causes no check.
+	serviceChecks chan struct{}
 
 	// These describe the message that is being read.
 	messageDeadline time.Time
@@ -68,7 +70,7 @@ func dialPeer(ctx context.Context, dial DialFunc, p *peer, network wire.BitcoinN
 }
 
 func newConnection(socket net.Conn, p *peer, network wire.BitcoinNet) *connection {
-	c := &connection{socket: socket, network: network, peer: p, outgoing: make(chan wire.Message, maxQueuedMessages)}
+	c := &connection{socket: socket, network: network, peer: p, outgoing: make(chan wire.Message, maxQueuedMessages), serviceChecks: make(chan struct{})}
 	c.reader = bufio.NewReader(c)
 	return c
 }

@@ -199,7 +199,7 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 func (s *Set) newSession(c *connection) *session {
 	return &session{
 		headerSync: headerSync{peer: c.peer, handler: s.config.Handler, getCurrentTime: s.getCurrentTime},
-		connection: c, relayPool: &s.relayPool, rejections: s.rejections,
+		connection: c, dial: s.config.Dial, relayPool: &s.relayPool, rejections: s.rejections,
 	}
 }
 

@@ -23,6 +23,7 @@ var errLocalFailure = errors.New("local failure")
 type session struct {
 	headerSync
 	connection *connection
+	dial       DialFunc
 	relayPool  *relayPool
 	rejections chan<- Rejection
 	// sendsRejectMessages is set once the peer has refused a transaction with a message.
@@ -40,6 +41,7 @@ func (s *session) run(ctx context.Context) error {
 	context.AfterFunc(ctx, s.connection.close)
 	group.Go(func() error { return s.receiveMessages(ctx) })
 	group.Go(func() error { return s.connection.sendMessages(ctx) })
+	group.Go(func() error { return s.checkServices(ctx) })
 	for concurrency.Sleep(ctx, pollInterval) {
 		s.pollHeaders()
 	}

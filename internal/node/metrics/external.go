@@ -16,7 +16,9 @@ func collectExternalHealth(output chan<- prometheus.Metric, health pinapi.Extern
 	for _, problem := range health.PeerProblems {
 		peerCounts[problem.Kind]++
 	}
-	for _, kind := range []pinapi.PeerProblemKind{pinapi.PeerUnreachable, pinapi.PeerSyncing, pinapi.PeerPruned, pinapi.PeerRolledBack, pinapi.PeerNoRelay} {
+	for _, kind := range []pinapi.PeerProblemKind{
+		pinapi.PeerUnreachable, pinapi.PeerSyncing, pinapi.PeerPruned, pinapi.PeerMissingBlock, pinapi.PeerRolledBack, pinapi.PeerNoRelay,
+	} {
 		output <- prometheus.MustNewConstMetric(peerProblemsDescription, prometheus.GaugeValue, peerCounts[kind], string(kind))
 	}
 }

@@ -84,16 +84,22 @@ func (s *scheduler) updateLatePeers(b *branch, source sourceID, hash chainhash.H
 	if index < 0 {
 		return
 	}
+	recoveryLatency := scaleStallTimeout(now.Sub(b.pipelines[index].progressTime))
+	// The stall timeout is twice the time of the fastest peer.
+	areAllOutpaced := source == validatorSource && s.computeStallTimeout() > 2*recoveryLatency
+	if source == validatorSource && recoveryLatency > stallTimeout {
+		s.hedgeTime = now // Validators are slow too, which is all that a hedge would show.
+	}
 	for _, p := range b.pipelines {
 		if p.source == validatorSource {
 			continue
 		}
 		peer := &s.peers[p.source]
-		hasStalled := p.failureCount > 0 || p.hasExceeded(s.computeStallTimeout(), now)
+		hasStalled := areAllOutpaced || p.failureCount > 0 || p.hasExceeded(s.computeStallTimeout(), now)
 		if p.source == source {
 			peer.queue.recoveryLatency = 0
 		} else if peer.queue.isLate() || hasStalled && peer.hasAnnounced(s.headers.Get(hash)) {
-			peer.queue.recoveryLatency = scaleStallTimeout(now.Sub(b.pipelines[index].progressTime))
+			peer.queue.recoveryLatency = recoveryLatency
 		}
 	}
 }

@@ -146,7 +146,7 @@ func TestLaggingPeerAndOrdinaryReorgAreNoRollback(t *testing.T) {
 		h.requireState(first)
 		h.fakePeers[0].SetBodyReply(second, nil)
 		h.fakePeers[0].SetTip(second)
-		h.requireState(first)
+		h.requireState(first, pinapi.PeerMissingBlock)
 	})
 }
 

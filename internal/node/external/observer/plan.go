@@ -68,7 +68,7 @@ func (s *scheduler) planStep(now time.Time) effects {
 	if allHeadersKnown {
 		clear(s.detachedHeaders)
 	}
-	result.requests, s.unservedBlock = round.requests, round.unservedBlock
+	result.requests, s.unservedBlock, s.withheldBlocks = round.requests, round.unservedBlock, round.withheldBlocks
 	return result
 }
 

@@ -19,7 +19,7 @@ const problemCheckInterval = time.Second
 func (o *Observer) listPeerProblems() []pinapi.PeerProblem {
 	o.mutex.Lock()
 	o.refreshPeerStatuses()
-	states, unservedBlock := slices.Clone(o.scheduler.peers), o.scheduler.unservedBlock
+	states, unservedBlock, withheldBlocks := slices.Clone(o.scheduler.peers), o.scheduler.unservedBlock, o.scheduler.withheldBlocks
 	o.mutex.Unlock()
 	hasRelay := slices.ContainsFunc(states, func(state peerState) bool { return state.status.RelaysTransactions })
 	problems := []pinapi.PeerProblem{}
@@ -40,6 +40,8 @@ func (o *Observer) listPeerProblems() []pinapi.PeerProblem {
 		}
 		if unservedBlock != nil && !state.servesBlock(unservedBlock) {
 			addProblem(pinapi.PeerPruned, peers.DescribePruning(unservedBlock))
+		} else if block := withheldBlocks[sourceID(index)]; block != nil {
+			addProblem(pinapi.PeerMissingBlock, fmt.Sprintf("it has announced block %s, but does not deliver it; add a peer that stores the whole chain", block.Ref()))
 		}
 		if !hasRelay {
 			addProblem(pinapi.PeerNoRelay, "it accepts no transactions, as with -blocksonly, so this node cannot publish anchors")
@@ -56,11 +58,15 @@ func (o *Observer) refreshPeerStatuses() {
 }
 
 // logPeerProblems logs each problem when it appears, until ctx ends. Package peers logs lost connections.
+// It also has the services of a peer checked again while their lack is a problem.
 func (o *Observer) logPeerProblems(ctx context.Context) error {
 	var logged []pinapi.PeerProblem
 	for concurrency.Sleep(ctx, problemCheckInterval) {
 		problems := o.listPeerProblems()
 		for _, problem := range problems {
+			if problem.Kind == pinapi.PeerPruned {
+				o.peers.RecheckServices(sourceID(problem.Peer))
+			}
 			isLogged := slices.ContainsFunc(logged, func(other pinapi.PeerProblem) bool { return other.Peer == problem.Peer && other.Kind == problem.Kind })
 			if !isLogged && problem.Kind != pinapi.PeerUnreachable {
 				o.config.Logger.Warn("external peer has a problem", "peer", o.config.Peers[problem.Peer], "kind", problem.Kind, "detail", problem.Detail)

@@ -50,10 +50,17 @@ type pipeline struct {
 	retryTime time.Time
 	// failureCount is the number of failures since the last delivery.
 	failureCount int
+	// firstFailureTime and lastFailureTime are those of the first and the last of these failures.
+	firstFailureTime, lastFailureTime time.Time
 }
 
 func (p *pipeline) hasExceeded(timeout time.Duration, now time.Time) bool {
 	return len(p.pending) > 0 && now.Sub(p.progressTime) >= timeout
+}
+
+// keepsFailing reports whether a request has failed again, requestTimeout or more after the first that did.
+func (p *pipeline) keepsFailing() bool {
+	return p.failureCount > 0 && p.lastFailureTime.Sub(p.firstFailureTime) >= requestTimeout
 }
 
 // iteratePipelines is an iter.Seq over the pipelines of all branches.
@@ -116,7 +123,13 @@ func (s *scheduler) recordFailure(failed request, now time.Time) {
 	for p := range s.iteratePipelines {
 		if p.source == failed.source && slices.Contains(p.pending, failed.hash) {
 			backoff := min(max(2*p.backoff, minRequestBackoff), maxRequestBackoff)
-			*p = pipeline{source: p.source, backoff: backoff, retryTime: now.Add(backoff), failureCount: p.failureCount + 1}
+			if p.failureCount == 0 {
+				p.firstFailureTime = now
+			}
+			*p = pipeline{
+				source: p.source, backoff: backoff, retryTime: now.Add(backoff),
+				failureCount: p.failureCount + 1, firstFailureTime: p.firstFailureTime, lastFailureTime: now,
+			}
 		}
 	}
 }
@@ -148,12 +161,15 @@ type requestRound struct {
 	requests []request
 	// unservedBlock is the next value of scheduler.unservedBlock.
 	unservedBlock *headertree.Node
+	// withheldBlocks is the next value of scheduler.withheldBlocks.
+	withheldBlocks map[sourceID]*headertree.Node
 }
 
 func (s *scheduler) newRequestRound(now time.Time) *requestRound {
 	round := &requestRound{
 		scheduler: s, now: now, stallTimeout: s.computeStallTimeout(),
 		claimed: make(map[chainhash.Hash]bool), claimedByLatePeer: make(map[chainhash.Hash]bool), sent: make(map[request]bool),
+		withheldBlocks: make(map[sourceID]*headertree.Node),
 	}
 	for p := range s.iteratePipelines {
 		for _, hash := range p.pending {
@@ -194,8 +210,8 @@ func (r *requestRound) claimBody(source sourceID, hash chainhash.Hash) {
 	}
 }
 
-// assignBodies spreads missing over the pipelines of b. Validators are asked only while no
-// external peer is expected to deliver.
+// assignBodies spreads missing over the pipelines of b. Apart from hedgeSlowPeers, validators
+// are asked only while no external peer is expected to deliver.
 func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 	if len(missing) == 0 {
 		return
@@ -210,6 +226,9 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 		if p.source != validatorSource {
 			peer := r.scheduler.peers[p.source]
 			usable, holdsBodies, isLate = peer.connected, peer.hasAnnounced(first), b.kind == certified && peer.queue.isLate()
+			if holdsBodies && p.keepsFailing() {
+				r.withheldBlocks[p.source] = first
+			}
 		}
 		if !usable || r.now.Before(p.retryTime) {
 			continue
@@ -221,6 +240,9 @@ func (r *requestRound) assignBodies(b *branch, missing []chainhash.Hash) {
 			r.fillPipeline(b.kind, p, missing)
 		}
 		hasHealthyPeer = hasHealthyPeer || r.isHealthy(p) && r.servesBlock(p.source, missing[0])
+	}
+	if b.kind == certified {
+		r.hedgeSlowPeers(b, missing[0])
 	}
 }
 
@@ -257,16 +279,20 @@ func (r *requestRound) fillPipeline(kind branchKind, p *pipeline, missing []chai
 		if isClaimed || slices.Contains(p.pending, hash) || !r.servesBlock(p.source, hash) {
 			continue
 		}
-		if len(p.pending) == 0 {
-			p.progressTime = r.now
-		}
-		p.pending = append(p.pending, hash)
-		if next := (request{p.source, hash}); !r.sent[next] {
-			r.requests = append(r.requests, next)
-			if p.source != validatorSource {
-				r.scheduler.peers[p.source].queue.addRequest(queuedRequest{hash, p.exclusive, r.now}, r.now)
-			}
-		}
-		r.markPending(p, hash)
+		r.requestBody(p, hash)
 	}
+}
+
+func (r *requestRound) requestBody(p *pipeline, hash chainhash.Hash) {
+	if len(p.pending) == 0 {
+		p.progressTime = r.now
+	}
+	p.pending = append(p.pending, hash)
+	if next := (request{p.source, hash}); !r.sent[next] {
+		r.requests = append(r.requests, next)
+		if p.source != validatorSource {
+			r.scheduler.peers[p.source].queue.addRequest(queuedRequest{hash, p.exclusive, r.now}, r.now)
+		}
+	}
+	r.markPending(p, hash)
 }

@@ -52,6 +52,8 @@ type branch struct {
 	ignoresDetachedLimit bool
 	// missing is nil unless kind is backfilled.
 	missing *bodyQueue
+	// awaited is zero unless kind is certified.
+	awaited awaitedBody
 	// pipelines has the announcing peer alone, or else every peer and then validatorSource.
 	pipelines []*pipeline
 }
@@ -94,6 +96,10 @@ type scheduler struct {
 	executedPinHash chainhash.Hash
 	// unservedBlock is a needed block that only pruned peers have announced, as of the last step, or nil.
 	unservedBlock *headertree.Node
+	// withheldBlocks has, as of the last step, a needed block for each peer that has announced it and keeps failing to deliver it.
+	withheldBlocks map[sourceID]*headertree.Node
+	// hedgeTime is when hedgeSlowPeers last sent a request, or validators last delivered a certified body slowly.
+	hedgeTime time.Time
 	// requestedPinHash is the last pin whose view execution requested, or zero.
 	requestedPinHash chainhash.Hash
 }
