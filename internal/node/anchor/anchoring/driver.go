@@ -21,12 +21,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-const (
-	// fundingLookbackBlocks is how far below the genesis pin a new wallet looks for its coins.
-	fundingLookbackBlocks = 100
-	// maxScanBlocks bounds the blocks of one step, so that a long scan delays neither shutdown nor claims.
-	maxScanBlocks = 32
-)
+// maxScanBlocks bounds the blocks of one step, so that a long scan delays neither shutdown nor claims.
+const maxScanBlocks = 32
 
 // executedChain reads the executed local chain.
 type executedChain interface {
@@ -224,8 +220,7 @@ func (d *driver) scanLiveChain() (hasMoreBlocks bool, err error) {
 
 // findScanStart returns the highest ancestor of tip that neither the wallet nor the tracker needs.
 func (d *driver) findScanStart(tip *headertree.Node) *headertree.Node {
-	genesisHeight := d.config.Network.External.PinHeight
-	walletHeight := genesisHeight - min(genesisHeight, fundingLookbackBlocks+1)
+	walletHeight := publisher.GetFirstFundingHeight(d.config.Network) - 1
 	if saved := d.config.Observer.Headers().Get(d.savedScanHash); saved != nil {
 		walletHeight = headertree.FindFork(saved, tip).Height()
 	}

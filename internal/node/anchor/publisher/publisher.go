@@ -32,9 +32,9 @@ import (
 )
 
 const (
-	// replacementBlocks is the number of blocks without the pending anchor after which it is
+	// ReplacementBlocks is the number of blocks without the pending anchor after which it is
 	// replaced. An eviction is not observable, and the first block may predate the broadcast.
-	replacementBlocks = 2
+	ReplacementBlocks = 2
 	// maxUnsavedBlocks bounds the scanned blocks that the wallet file does not reflect.
 	maxUnsavedBlocks = 32
 )
@@ -139,7 +139,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 		scannedHash: saved.ScannedHash,
 		mustResend:  true,
 	}
-	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: minCoinValue}
+	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: MinCoinValue}
 	for _, followed := range saved.anchors {
 		publisher.mined = append(publisher.mined, &followed) // ObserveTip finds the pending one
 	}
@@ -270,7 +270,7 @@ func (p *Publisher) isReplacementDue(input Input) bool {
 	if p.pending == nil {
 		return false
 	}
-	isOverdue := p.tip.Height >= p.pending.sentHeight+replacementBlocks
+	isOverdue := p.tip.Height >= p.pending.sentHeight+ReplacementBlocks
 	return p.pending.wasMined || isOverdue && p.computeFee(input, len(p.pending.transaction.TxIn)) >= min(2*p.pending.fee, p.config.Settings.MaxFee)
 }
 
@@ -290,7 +290,7 @@ func (p *Publisher) signAnchor(input Input) bool {
 		return false
 	}
 	*signedCount++
-	transaction := signTransaction(p.config.Key, coins, p.encodeScript(input.Checkpoint), fee)
+	transaction := signAnchorTransaction(p.config.Key, coins, p.encodeScript(input.Checkpoint), fee)
 	p.pending = &followedAnchor{transaction: transaction, fee: fee, sentHeight: p.tip.Height}
 	// The scan would miss the change if the block that holds it were pruned first.
 	change := wire.OutPoint{Hash: transaction.TxHash(), Index: changeVout}

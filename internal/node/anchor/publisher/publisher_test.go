@@ -52,7 +52,7 @@ func (h *harness) mineAndStep(transactions ...*wire.MsgTx) Effects {
 }
 
 func TestAnchorTransactionIsValidAndPaysMinFeeRate(t *testing.T) {
-	for value, inputCount := range map[int64]int{coinValue: 1, minCoinValue: 3} {
+	for value, inputCount := range map[int64]int{coinValue: 1, MinCoinValue: 3} {
 		h := newHarness(t)
 		transaction := h.mineAndStep(h.newFunding(value, value, value, value)).Send.Transaction
 		require.Len(t, transaction.TxIn, inputCount)
@@ -115,20 +115,20 @@ func TestOldestCoinIsSpentFirst(t *testing.T) {
 
 func TestSmallOutputsNeitherGrowWalletNorDisplaceFunds(t *testing.T) {
 	h := newHarness(t)
-	require.Nil(t, h.mineAndStep(h.newFunding(slices.Repeat([]int64{minCoinValue - 1}, 1000)...)).Send)
+	require.Nil(t, h.mineAndStep(h.newFunding(slices.Repeat([]int64{MinCoinValue - 1}, 1000)...)).Send)
 	require.Empty(t, h.wallet.coins)
 
-	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{minCoinValue}, 1000), coinValue)...))
-	require.Equal(t, int64(coinValue+1000*minCoinValue), h.GetStatus().Balance)
+	h.mineAndStep(h.newFunding(append(slices.Repeat([]int64{MinCoinValue}, 1000), coinValue)...))
+	require.Equal(t, int64(coinValue+1000*MinCoinValue), h.GetStatus().Balance)
 }
 
 func TestWalletListsOnlyItsLargestCoinsUntilTheyAreSpent(t *testing.T) {
 	h := newHarness(t)
-	small := h.newFunding(minCoinValue, minCoinValue, minCoinValue, minCoinValue)
+	small := h.newFunding(MinCoinValue, MinCoinValue, MinCoinValue, MinCoinValue)
 	pending := h.mineAndStep(small).Send.Transaction
 	large := h.newFunding(slices.Repeat([]int64{coinValue}, maxUnspentCoins)...)
 	h.mineAndStep(large)
-	require.Equal(t, int64(maxUnspentCoins*coinValue+minCoinValue), h.GetStatus().Balance, "the largest coins and the pending input")
+	require.Equal(t, int64(maxUnspentCoins*coinValue+MinCoinValue), h.GetStatus().Balance, "the largest coins and the pending input")
 	require.Equal(t, pending.TxIn[0].PreviousOutPoint, h.pending.getInput())
 	require.False(t, h.NeedsCoinSearch())
 

@@ -23,16 +23,16 @@ const (
 	// overheadVirtualBytes bounds the virtual size of an anchor transaction with one input, without its script.
 	overheadVirtualBytes = 119
 	maxVirtualBytes      = overheadVirtualBytes + protocol.MaxAnchorScriptBytes
-	// inputVirtualBytes bounds the virtual size of each further input.
-	inputVirtualBytes = 68
+	// InputVirtualBytes bounds the virtual size of each further input.
+	InputVirtualBytes = 68
 	maxInputs         = 16
-	// minCoinValue is above the relay dust threshold of a P2WPKH output. Smaller outputs are ignored.
-	minCoinValue = 546
+	// MinCoinValue is above the relay dust threshold of a P2WPKH output. Smaller outputs are ignored.
+	MinCoinValue = 546
 )
 
 // countVirtualBytes bounds the virtual size of an anchor transaction whose anchor script has anchorBytes.
 func countVirtualBytes(inputCount, anchorBytes int) int64 {
-	return int64(overheadVirtualBytes + anchorBytes + (inputCount-1)*inputVirtualBytes)
+	return int64(overheadVirtualBytes + anchorBytes + (inputCount-1)*InputVirtualBytes)
 }
 
 // WalletScript returns the P2WPKH output script that funds the anchors of publicKey.
@@ -49,23 +49,35 @@ func hashPublicKey(publicKey *btcec.PublicKey) []byte {
 	return address.Hash160(publicKey.SerializeCompressed())
 }
 
-// signTransaction returns the anchor transaction that spends coins. It is deterministic (RFC 6979).
-func signTransaction(key *btcec.PrivateKey, coins []coin, anchorScript []byte, fee int64) *wire.MsgTx {
-	walletScript, change := WalletScript(key.PubKey()), -fee
-	transaction := wire.NewMsgTx(transactionVersion)
-	for _, input := range coins {
-		transaction.AddTxIn(&wire.TxIn{PreviousOutPoint: input.outpoint, Sequence: replaceableSequence})
-		change += int64(input.atTip.Value)
+// SpentOutput is an output with WalletScript that a transaction spends.
+type SpentOutput struct {
+	Outpoint wire.OutPoint
+	Value    int64
+}
+
+// signAnchorTransaction returns the anchor transaction that spends coins.
+func signAnchorTransaction(key *btcec.PrivateKey, coins []coin, anchorScript []byte, fee int64) *wire.MsgTx {
+	inputs, change := make([]SpentOutput, len(coins)), -fee
+	for index, c := range coins {
+		inputs[index] = SpentOutput{Outpoint: c.outpoint, Value: int64(c.atTip.Value)}
+		change += inputs[index].Value
 	}
-	transaction.AddTxOut(wire.NewTxOut(0, anchorScript))
-	transaction.AddTxOut(wire.NewTxOut(change, walletScript))
+	return SignTransaction(key, inputs, wire.NewTxOut(0, anchorScript), wire.NewTxOut(change, WalletScript(key.PubKey())))
+}
+
+// SignTransaction returns a replaceable transaction that spends inputs of the wallet of key. It is deterministic (RFC 6979).
+func SignTransaction(key *btcec.PrivateKey, inputs []SpentOutput, outputs ...*wire.TxOut) *wire.MsgTx {
+	walletScript, transaction := WalletScript(key.PubKey()), &wire.MsgTx{Version: transactionVersion, TxOut: outputs}
+	for _, input := range inputs {
+		transaction.AddTxIn(&wire.TxIn{PreviousOutPoint: input.Outpoint, Sequence: replaceableSequence})
+	}
 
 	// The shared hashes of BIP 143 do not cover the input values.
 	hashes := txscript.NewTxSigHashes(transaction, txscript.NewCannedPrevOutputFetcher(walletScript, 0))
-	for index, input := range coins {
-		witness, err := txscript.WitnessSignature(transaction, hashes, index, int64(input.atTip.Value), walletScript, txscript.SigHashAll, key, true)
+	for index, input := range inputs {
+		witness, err := txscript.WitnessSignature(transaction, hashes, index, input.Value, walletScript, txscript.SigHashAll, key, true)
 		if err != nil {
-			panic(fmt.Sprintf("sign P2WPKH input %s: %v", input.outpoint, err))
+			panic(fmt.Sprintf("sign P2WPKH input %s: %v", input.Outpoint, err))
 		}
 		transaction.TxIn[index].Witness = witness
 	}

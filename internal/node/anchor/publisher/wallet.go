@@ -11,16 +11,24 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
 const (
+	// fundingLookbackBlocks is how far below the genesis pin a new wallet looks for its coins.
+	fundingLookbackBlocks = 100
 	// maxInactiveCoins bounds the spent and orphaned coins, which a reorg can make unspent again;
 	// the latest are kept. See MayHaveForgottenCoins.
 	maxInactiveCoins = 256
 	// maxUnspentCoins bounds the other coins, which anyone can add; the largest are kept. See NeedsCoinSearch.
 	maxUnspentCoins = 16384
 )
+
+// GetFirstFundingHeight returns the height of the first external block in which a new wallet looks for its coins.
+func GetFirstFundingHeight(network *protocol.Network) bitcoin.Height {
+	return max(network.External.PinHeight, fundingLookbackBlocks+1) - fundingLookbackBlocks
+}
 
 // coin is an output that pays the wallet. It need not be on the live chain.
 type coin struct {
@@ -49,7 +57,7 @@ func (w *wallet) scanBlock(height bitcoin.Height, block *wire.MsgBlock) {
 	for _, transaction := range btcutil.NewBlock(block).Transactions() {
 		inputs, outputs := transaction.MsgTx().TxIn, transaction.MsgTx().TxOut
 		for vout, output := range outputs {
-			if !bytes.Equal(output.PkScript, w.script) || output.Value < minCoinValue {
+			if !bytes.Equal(output.PkScript, w.script) || output.Value < MinCoinValue {
 				continue
 			}
 			if _, isAnchor := w.codec.DecodeScript(outputs[anchorVout].PkScript); isAnchor && vout == changeVout {
@@ -130,14 +138,14 @@ func (w *wallet) getCoin(outpoint wire.OutPoint) coin {
 
 func (w *wallet) isSpendable(c coin) bool {
 	isMature := !c.atTip.Coinbase || c.atTip.Confirmations >= w.coinbaseMaturity
-	return c.atTip.Status == bitcoin.StatusUnspent && int64(c.atTip.Value) >= minCoinValue && isMature
+	return c.atTip.Status == bitcoin.StatusUnspent && int64(c.atTip.Value) >= MinCoinValue && isMature
 }
 
 // selectFirstCoin returns the oldest coin that pays fee and change alone, because the oldest is the least exposed to a reorg.
 // If none does, it returns the largest, or the zero coin. So small coins, which anyone can send, add no inputs while a large one exists.
 func (w *wallet) selectFirstCoin(fee int64) (selected coin) {
 	for _, c := range w.coins { // refreshCoins has sorted them
-		paysAlone := int64(c.atTip.Value) >= fee+minCoinValue
+		paysAlone := int64(c.atTip.Value) >= fee+MinCoinValue
 		if w.isSpendable(c) && (!w.isSpendable(selected) || paysAlone && c.atTip.Height < selected.atTip.Height) {
 			selected = c
 		}
@@ -149,7 +157,7 @@ func (w *wallet) selectFirstCoin(fee int64) (selected coin) {
 // the fee of its input. If the coins do not suffice, the returned fee is what they can pay, and may be negative.
 func (w *wallet) fundAnchor(first coin, computeFee func(inputCount int) int64) (coins []coin, fee int64) {
 	coins, fee = []coin{first}, computeFee(1)
-	available, nextFee := int64(first.atTip.Value)-minCoinValue, computeFee(2)
+	available, nextFee := int64(first.atTip.Value)-MinCoinValue, computeFee(2)
 	for _, c := range w.coins { // refreshCoins has sorted them
 		if available >= fee || len(coins) == maxInputs {
 			break
