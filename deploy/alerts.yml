@@ -102,6 +102,15 @@ groups:
           summary: No block has become superfinal for 24 external blocks and 7 minutes.
           runbook: docs/operations.md#empty-anchor-wallet
 
+      # The gauge is 0 for a few seconds after each rise of the fee.
+      - alert: PinchainAnchorsRefused
+        expr: avg_over_time(pinchain_anchor_policy_refusal[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An external peer refuses anchors. Run btcd with --relaynonstd, or Bitcoin Core with -datacarriersize=256.
+          runbook: docs/anchoring.md#the-anchor
+
       - alert: PinchainAnchorWalletLow
         expr: pinchain_anchor_wallet_satoshis < 1000000 and pinchain_term
         for: 10m

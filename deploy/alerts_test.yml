@@ -88,6 +88,17 @@ tests:
           - { labels: '{alertname="PinchainQuorumAtRisk"}', value: 1 }
           - { labels: '{alertname="PinchainAnchorWalletLow"}', value: 1 }
 
+  - name: a lasting refusal of anchors fires, and a brief one does not
+    interval: 15s
+    input_series:
+      - { series: 'pinchain_anchor_policy_refusal{instance="lasting"}', values: 1x45 0 1x13 }
+      - { series: 'pinchain_anchor_policy_refusal{instance="brief"}', values: 0x45 1x14 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="PinchainAnchorsRefused",instance="lasting"}', value: 1 }
+
   - name: a follower with one upstream and no wallet fires nothing
     interval: 15s
     input_series:

@@ -23,7 +23,7 @@ type PublisherStatus struct {
 	PublishedCount uint64 `json:"publishedCount"`
 	ReplacedCount  uint64 `json:"replacedCount"`
 	UnfundedCount  uint64 `json:"unfundedCount"`
-	// Rejection is the latest refusal since an anchor was last mined, or nil.
+	// Rejection is the latest refusal since an anchor was last mined or its fee last rose, or nil.
 	Rejection *AnchorRejection `json:"rejection"`
 }
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -8,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 )
 
@@ -47,4 +51,27 @@ func TestRefusedAnchorsCostTheNetworkOneMaxFeeForEachEscalator(t *testing.T) {
 	require.Contains(t, string(log), "-datacarriersize=256")
 
 	chain.mineUntilSuperfinal()
+}
+
+// Bitcoin Core before version 30 drops an anchor without a message, although the anchor passes its fee filter.
+func TestStatusLogAndMetricNameAPeerThatSilentlyDropsAnchors(t *testing.T) {
+	runInParallel(t)
+	chain := startRegtestChain(t)
+	chain.peer.SetBehavior(peerstest.Behavior{FeeFilter: 1000, DropsTransactions: true})
+	devnet := startDevnet(t, t.TempDir(), "--external-peer", chain.peer.Address(), "--validators", "1")
+	chain.validators = []*client.Client{devnet.dialValidator(0)}
+	chain.fundAddresses(100_000, externalAddressPattern.FindString(devnet.startOutput))
+	waitForStatus(t, chain.validators[0], func(status pinapi.NodeStatus) bool { return status.AnchorPublisher.Rejection != nil })
+
+	urls, err := devnet.directory.ReadRPCURLs()
+	require.NoError(t, err)
+	require.Regexp(t, `Anchor refused +by `+chain.peer.Address()+`.*-datacarriersize=256`, runProgram(t, "pinchain", "status", "--rpc", urls[0]))
+	metrics, err := fetchPage(t.Context(), urls[0]+"/metrics", http.StatusOK)
+	require.NoError(t, err)
+	require.Contains(t, metrics, "\npinchain_anchor_policy_refusal 1\n")
+	waitForText(t, "relay policy refuses anchors", func() string {
+		log, err := os.ReadFile(devnet.getLogPath(0))
+		require.NoError(t, err)
+		return string(log)
+	})
 }

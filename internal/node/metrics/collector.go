@@ -107,6 +107,11 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")
 	sendCounter(output, "replaced_anchors_total", publisher.ReplacedCount, "Replacements of anchors that this process published.")
 	sendCounter(output, "unfunded_anchors_total", publisher.UnfundedCount, "Turns to publish that were skipped for lack of funds.")
+	policyRefusalCount := 0
+	if publisher.Rejection != nil && publisher.Rejection.IsRelayPolicy {
+		policyRefusalCount = 1
+	}
+	sendGauge(output, "anchor_policy_refusal", policyRefusalCount, "1 while an external peer refuses the pending anchor for the size of its OP_RETURN.")
 	if health, err := c.node.GetExternalHealth(ctx); err == nil {
 		collectExternalHealth(output, health)
 	}

@@ -27,6 +27,8 @@ type Behavior struct {
 	IsBlocksOnly bool
 	// IsSyncing answers every getheaders with an empty message.
 	IsSyncing bool
+	// DropsTransactions sends no reject message, and requests each announced transaction, which it therefore lacks.
+	DropsTransactions bool
 	// FeeFilter, unless zero, is sent after the handshake.
 	FeeFilter int64
 	// ClockOffset is added to the timestamp of the handshake.
@@ -166,7 +168,13 @@ func (p *Peer) handleMessage(c *client, message wire.Message) bool {
 			return false
 		}
 		p.transactions = append(p.transactions, message)
-		c.sendMessage(&wire.MsgReject{Cmd: wire.CmdTx, Code: wire.RejectNonstandard, Reason: message.WitnessHash().String(), Hash: message.TxHash()})
+		if !p.behavior.DropsTransactions {
+			c.sendMessage(&wire.MsgReject{Cmd: wire.CmdTx, Code: wire.RejectNonstandard, Reason: message.WitnessHash().String(), Hash: message.TxHash()})
+		}
+	case *wire.MsgInv:
+		if p.behavior.DropsTransactions {
+			c.sendMessage(&wire.MsgGetData{InvList: message.InvList})
+		}
 	}
 	return true
 }

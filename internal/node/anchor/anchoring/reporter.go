@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 )
 
 const (
@@ -23,7 +24,7 @@ type reporter struct {
 
 func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
 	if status.IsKeyReplaced {
-		r.logWarning(now, "anchor wallet belongs to a replaced key; do not fund it, and once it is empty make the current key the key_file", "balance_satoshis", status.Balance)
+		r.logWarning(now, "anchor wallet belongs to a replaced key; run `pinchain withdraw-anchor-wallet`, and make the current key the key_file", "balance_satoshis", status.Balance)
 	} else if status.UnfundedCount > r.unfundedCount {
 		r.unfundedCount = status.UnfundedCount
 		r.logWarning(now, "anchor wallet is empty; this validator skips its turns until the address is funded",
@@ -32,12 +33,12 @@ func (r *reporter) reportStatus(now time.Time, status pinapi.PublisherStatus) {
 	if rejection := status.Rejection; rejection != nil {
 		message := "external peer refused an anchor"
 		if rejection.IsRelayPolicy {
-			message = "external peer's relay policy refuses anchors; it must accept an OP_RETURN above 80 bytes (btcd: --relaynonstd, Bitcoin Core: -datacarriersize=256)"
+			message = "external peer's relay policy refuses anchors"
 		}
 		r.logWarning(now, message, "peer", rejection.Peer, "reason", rejection.Reason)
 	}
 	if status.Pending != nil && status.MissedIntervalCount > maxMissedIntervals {
-		r.logWarning(now, "no anchor is being mined; Bitcoin Core before version 30 drops anchors without a message unless it runs with -datacarriersize=256",
+		r.logWarning(now, "no anchor is being mined; each node on the way to the miners "+publisher.RelayRequirement,
 			"missed_intervals", status.MissedIntervalCount)
 	}
 	if pending := status.Pending; pending != nil && pending.IsAtMaxFee {

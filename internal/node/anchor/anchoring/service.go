@@ -117,7 +117,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-checkpointChanged:
 		case <-timeout:
 		case rejection := <-s.config.Observer.Rejections():
-			s.driver.publisher.ObserveRejection(rejection.Txid, rejection.Peer, rejection.Reason)
+			s.driver.publisher.ObserveRejection(rejection)
 		}
 	}
 	return nil

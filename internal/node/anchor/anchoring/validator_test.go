@@ -128,7 +128,7 @@ func (v *validator) BroadcastTransaction(transaction *wire.MsgTx) error {
 	v.sent, v.diskAtSend = append(v.sent, entry), v.disk.CrashClone(vfs.CrashCloneCfg{})
 	s.scheduleEvent(transactionDelay, func() {
 		if err := s.mempool.addEntry(entry); err != nil {
-			v.driver.publisher.ObserveRejection(transaction.TxHash(), "miner", err.Error())
+			v.driver.publisher.ObserveRejection(observer.Rejection{Txid: transaction.TxHash(), Peer: "miner", Reason: err.Error()})
 		}
 	})
 	return nil

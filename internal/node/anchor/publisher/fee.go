@@ -61,7 +61,7 @@ func (m *feeMarket) readFees(view bitcoin.View) error {
 			}
 			fee += int64(spent.Value)
 		}
-		rate := feeRate(1000 * fee / countVirtualBytes(len(transaction.TxIn), len(transaction.TxOut[anchorVout].PkScript)))
+		rate := feeRate(1000 * fee / countAnchorVirtualBytes(transaction))
 		if rate > 0 && (m.lowestRate == 0 || rate < m.lowestRate) {
 			m.lowestRate = rate
 		}

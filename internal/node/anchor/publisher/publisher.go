@@ -90,6 +90,13 @@ type followedAnchor struct {
 	wasMined bool
 	// descendantFees is the sum of the fees of later anchors that were orphaned with this one.
 	descendantFees int64
+	// earlierFee is the highest fee of the versions that transaction replaces, or 0.
+	earlierFee int64
+}
+
+// outbidsEarlierVersions reports whether a peer that holds an earlier version accepts this one, by the rule of BIP 125.
+func (a *followedAnchor) outbidsEarlierVersions() bool {
+	return a.fee >= a.earlierFee+countAnchorVirtualBytes(a.transaction)
 }
 
 func (a *followedAnchor) getInput() wire.OutPoint { return a.transaction.TxIn[0].PreviousOutPoint }
@@ -141,6 +148,7 @@ func New(config Config, saved Snapshot) (*Publisher, error) {
 	}
 	publisher.status = pinapi.PublisherStatus{Address: walletAddress.EncodeAddress(), MinCoinValue: MinCoinValue}
 	for _, followed := range saved.anchors {
+		followed.earlierFee = followed.fee                   // The wallet file does not show whether a peer holds an earlier version.
 		publisher.mined = append(publisher.mined, &followed) // ObserveTip finds the pending one
 	}
 	return publisher, nil
@@ -291,7 +299,14 @@ func (p *Publisher) signAnchor(input Input) bool {
 	}
 	*signedCount++
 	transaction := signAnchorTransaction(p.config.Key, coins, p.encodeScript(input.Checkpoint), fee)
-	p.pending = &followedAnchor{transaction: transaction, fee: fee, sentHeight: p.tip.Height}
+	signed := &followedAnchor{transaction: transaction, fee: fee, sentHeight: p.tip.Height}
+	if p.pending != nil {
+		signed.earlierFee = max(p.pending.earlierFee, p.pending.fee)
+	}
+	p.pending = signed
+	if signed.outbidsEarlierVersions() {
+		p.status.Rejection = nil // The higher fee may cure it.
+	}
 	// The scan would miss the change if the block that holds it were pruned first.
 	change := wire.OutPoint{Hash: transaction.TxHash(), Index: changeVout}
 	p.wallet.coins = append(p.wallet.coins, coin{outpoint: change, seenHeight: p.tip.Height})

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/node/anchor/anchortest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
@@ -78,12 +79,39 @@ func TestRefusalByBtcdStandardnessIsRelayPolicy(t *testing.T) {
 	refusal := mempool.CheckTransactionStandard(btcutil.NewTx(transaction), 1, time.Time{}, mempool.DefaultMinRelayTxFee, transactionVersion)
 	require.Error(t, refusal)
 
-	h.ObserveRejection(chainhash.Hash{1}, "peer", refusal.Error())
+	h.ObserveRejection(peers.Rejection{Txid: chainhash.Hash{1}, Reason: refusal.Error()})
 	require.Nil(t, h.GetStatus().Rejection)
-	h.ObserveRejection(transaction.TxHash(), "peer", "insufficient fee")
+	h.ObserveRejection(peers.Rejection{Txid: transaction.TxHash(), Reason: "insufficient fee"})
 	require.False(t, h.GetStatus().Rejection.IsRelayPolicy)
-	h.ObserveRejection(transaction.TxHash(), "peer", refusal.Error())
+	h.ObserveRejection(peers.Rejection{Txid: transaction.TxHash(), Reason: refusal.Error()})
 	require.True(t, h.GetStatus().Rejection.IsRelayPolicy)
+}
+
+// dropPending reports whether a silent drop of the pending anchor is attributed to the relay policy.
+func (h *harness) dropPending(minFeeRate int64) bool {
+	h.ObserveRejection(peers.Rejection{Txid: h.pending.transaction.TxHash(), IsSilent: true, MinFeeRate: minFeeRate})
+	return h.GetStatus().Rejection.IsRelayPolicy
+}
+
+func TestSilentDropIsRelayPolicyOnlyIfTheFeeCannotExplainIt(t *testing.T) {
+	h := newHarness(t)
+	h.mineAndStep(h.newFunding(coinValue))
+	rate := 1000 * DefaultSettings().MinFeeRate
+	require.False(t, h.dropPending(rate+10))
+	require.False(t, h.dropPending(0), "the peer's minimum is unknown")
+	require.True(t, h.dropPending(rate))
+
+	for h.pending.fee < DefaultSettings().MaxFee {
+		h.mineAndStep()
+		require.Nil(t, h.GetStatus().Rejection, "the peer may accept the higher fee")
+	}
+	firstAtMaxFee := h.pending
+	h.mineAndStep()
+	require.False(t, h.dropPending(rate), "the peer may hold the previous version")
+	h.pending = firstAtMaxFee
+	require.True(t, h.dropPending(0))
+	h.mineAndStep()
+	require.True(t, h.dropPending(rate), "the cause stays")
 }
 
 func TestReplacementPaysTheRateThatOtherValidatorsHaveFound(t *testing.T) {

@@ -3,14 +3,17 @@ package publisher
 import (
 	"strings"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 )
 
-// relayPolicyPhrase is how btcd describes an OP_RETURN above 80 bytes.
-const relayPolicyPhrase = "non-standard script form"
+const (
+	// relayPolicyPhrase is how btcd describes an OP_RETURN above 80 bytes.
+	relayPolicyPhrase = "non-standard script form"
+	// RelayRequirement completes a sentence about an external node that refuses anchors by default.
+	RelayRequirement = "must relay an OP_RETURN above 80 bytes (btcd: --relaynonstd; Bitcoin Core before version 30: -datacarriersize=256)"
+)
 
 // GetStatus returns the current status. Later calls do not modify it.
 func (p *Publisher) GetStatus() pinapi.PublisherStatus {
@@ -29,11 +32,30 @@ func (p *Publisher) GetStatus() pinapi.PublisherStatus {
 	return status
 }
 
-// ObserveRejection records that peer refused the transaction txid. A peer may lie, so a rejection
+// ObserveRejection records a peer's refusal of the pending anchor. A peer may lie, so a rejection
 // affects only the status, never the fee.
-func (p *Publisher) ObserveRejection(txid chainhash.Hash, peer, reason string) {
-	if p.pending == nil || p.pending.transaction.TxHash() != txid {
+func (p *Publisher) ObserveRejection(rejection peers.Rejection) {
+	if p.pending == nil || p.pending.transaction.TxHash() != rejection.Txid {
 		return
 	}
-	p.status.Rejection = &pinapi.AnchorRejection{Peer: peer, Reason: reason, IsRelayPolicy: strings.Contains(reason, relayPolicyPhrase)}
+	isRelayPolicy := strings.Contains(rejection.Reason, relayPolicyPhrase)
+	if rejection.IsSilent {
+		// A peer that holds an earlier version drops this one, which says nothing new.
+		if !p.pending.outbidsEarlierVersions() && p.status.Rejection != nil {
+			return
+		}
+		isRelayPolicy = p.pending.outbidsEarlierVersions() && p.paysEnoughFor(feeRate(rejection.MinFeeRate))
+	}
+	if isRelayPolicy {
+		rejection.Reason += "; the peer " + RelayRequirement
+	}
+	p.status.Rejection = &pinapi.AnchorRejection{Peer: rejection.Peer, Reason: rejection.Reason, IsRelayPolicy: isRelayPolicy}
+}
+
+// paysEnoughFor reports whether the pending anchor reaches minRate. If a peer has named none, only MaxFee counts as enough.
+func (p *Publisher) paysEnoughFor(minRate feeRate) bool {
+	if minRate == 0 {
+		return p.pending.fee >= p.config.Settings.MaxFee
+	}
+	return p.pending.fee >= minRate.computeFee(countAnchorVirtualBytes(p.pending.transaction))
 }

@@ -35,6 +35,10 @@ func countVirtualBytes(inputCount, anchorBytes int) int64 {
 	return int64(overheadVirtualBytes + anchorBytes + (inputCount-1)*InputVirtualBytes)
 }
 
+func countAnchorVirtualBytes(transaction *wire.MsgTx) int64 {
+	return countVirtualBytes(len(transaction.TxIn), len(transaction.TxOut[anchorVout].PkScript))
+}
+
 // WalletScript returns the P2WPKH output script that funds the anchors of publicKey.
 func WalletScript(publicKey *btcec.PublicKey) []byte {
 	return append([]byte{txscript.OP_0, txscript.OP_DATA_20}, hashPublicKey(publicKey)...)
