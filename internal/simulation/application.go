@@ -7,11 +7,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
-	"github.com/pinchain/pinchain/internal/node/duty"
-	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/node/ordering"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -41,66 +40,71 @@ func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
 	return r.byEncoding[string(encoding)]
 }
 
-// application holds the payload rules, the pool and the pin and checkpoint machines of a process. Execution
+// application holds the transaction path and the pin and checkpoint machines of a process. Execution
 // takes time and follows nonces and work. The hash of a block is that of its payload.
 type application struct {
-	ordering      *ordering.Application
-	pool          *mempool.Machine
+	path     transactionpath.Path
+	ordering transactionpath.Ordering
+	// backlog is the backpressure of ordering, which a liar switches off.
+	backlog       *ordering.BacklogMeter
+	isBuilding    bool
+	inboxes       map[inboxID]*inbox
 	chain         *mempooltest.Chain
+	executor      executor
 	attester      *pin.Attester
-	duties        *duty.Tracker
 	certifier     *checkpoint.Certifier
 	pendingChange *protocol.SignedChange
 	// retiredAttester is the attester that a Byzantine validator keeps from its previous epoch.
 	retiredAttester *pin.Attester
-	// executedAt holds the time at which the execution of each started payload ends.
-	executedAt map[common.Hash]time.Duration
-	// executionIdleAt keeps the results in order if a payload starts before its parent.
-	executionIdleAt time.Duration
-	// receiptHeight is the certified height up to which receipts are issued.
-	receiptHeight protocol.Height
-	pending       []*transaction
+	// executionTimes holds the wall time of each payload that has run and is not yet the head.
+	executionTimes map[common.Hash]time.Duration
+	// f+1 validators have executed networkHeight. receiptHeight is the highest such block that this process has executed too.
+	networkHeight, receiptHeight protocol.Height
+	pending                      []*transaction
 
-	poolTickAt          time.Duration
-	isPoolTickScheduled bool
+	// tickedHeight is the head at the last tick of the path.
+	tickedHeight        protocol.Height
+	pathTickAt          time.Duration
+	isPathTickScheduled bool
 }
 
-// startApplication keeps the chain, the pool and the submissions of previous, if that is a validator of an earlier epoch.
+// startApplication keeps the chain, the path and the submissions of previous, if that is a validator of an earlier epoch.
 func (p *process) startApplication(previous *process) {
 	getBlockHash := func(height protocol.Height) (common.Hash, error) {
 		return buildCheckpoint(p.host.disk.payloads[height-1]).BlockHash, nil
 	}
 	p.application = application{
-		attester:   pin.NewAttester(p.network, p.signers[p.self], p.external.tree),
-		certifier:  p.newCertifier(getBlockHash),
-		executedAt: make(map[common.Hash]time.Duration),
+		attester: pin.NewAttester(p.network, p.signers[p.self], p.external.tree), certifier: p.newCertifier(getBlockHash),
+		executionTimes: make(map[common.Hash]time.Duration), inboxes: make(map[inboxID]*inbox), networkHeight: p.network.GetFirstHeight() - 1,
 	}
 	if previous != nil && previous.isValidator() {
-		p.chain, p.pool, p.pending, p.receiptHeight = previous.chain, previous.pool, previous.pending, previous.receiptHeight
-		p.pool.EnterEpoch(p.network, p.self)
+		p.chain, p.path, p.pending, p.receiptHeight = previous.chain, previous.path, previous.pending, previous.receiptHeight
+		previous.executor.abandonRuns()
+		p.path.EnterEpoch(p.network, p.self)
 	} else {
 		p.chain = p.ledger.NewChain()
 		p.executeUpTo(p.host.disk.getHeight())
-		p.pool = p.newPool()
+		p.path = p.newPath()
 	}
 	if last := p.getLastDelivered(); p.network.IsEndedBy(last) {
 		p.runAfter(0, func(p *process) { p.finishExecution(last) })
 	}
-	p.duties = p.newDutyTracker()
-	adapter := services{p, p.pool}
-	p.ordering = &ordering.Application{
-		Network: p.network, Log: adapter, Pins: adapter, Anchors: adapter, Mempool: adapter, Executor: adapter, ObserveProposal: p.duties.ObserveProposal,
-		GetPendingChange: p.selectChange,
-		Now:              func() time.Time { return p.getMonotonicTime().Add(p.host.clockOffset) },
-	}
-	p.schedulePoolTick(0)
+	p.ordering = p.path.NewOrdering(transactionpath.Epoch{
+		Network: p.network, Self: p.self, Log: services{p}, Executor: services{p},
+		Pins: pinSource{services{p}}, Anchors: emptyAnchors{}, Changes: changeSource{p}, GetNetworkTime: p.getPayloadClock,
+	})
+	p.backlog, p.ordering.Application.Mempool = p.ordering.Application.Backlog, lyingMempool{p.ordering.Application.Mempool, p}
+	p.scheduleTick(0)
 }
 
 func (p *process) buildPayload(parentEncoding []byte) []byte {
 	if encoding := p.buildSecondChange(parentEncoding); encoding != nil {
 		return encoding
 	}
-	encoding, err := p.ordering.BuildPayload(context.Background(), parentEncoding)
+	p.isBuilding = true
+	encoding, err := p.selectApplication().BuildPayload(context.Background(), parentEncoding)
+	p.isBuilding = false
+	p.chargeCPU(time.Duration(len(encoding)*p.config.PayloadScale) * payloadByteTime)
 	p.recordViolation(p.host, err)
 	return encoding
 }
@@ -112,7 +116,8 @@ func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
 	if !p.host.isHealed && p.random.IntN(100) < p.links.lossPercent {
 		return errkind.ErrUnavailable
 	}
-	return p.ordering.VerifyPayload(context.Background(), parentEncoding, encoding)
+	p.chargeCPU(time.Duration(len(encoding)*p.config.PayloadScale) * payloadByteTime)
+	return p.selectApplication().VerifyPayload(context.Background(), parentEncoding, encoding)
 }
 
 func (p *process) deliverPayload(encoding []byte) error {
@@ -120,33 +125,15 @@ func (p *process) deliverPayload(encoding []byte) error {
 	if err := p.checker.checkDelivery(p.now, parent, payload); err != nil {
 		return err
 	}
-	if err := p.ordering.DeliverPayload(context.Background(), encoding); err != nil || payload == parent {
+	if err := p.selectApplication().DeliverPayload(context.Background(), encoding); err != nil || payload == parent {
 		return err
 	}
 	if payload.Change != nil && len(p.history.chain) > chainLength {
 		p.scheduleBoundaryFault()
 	}
 	p.attestPins()
-	p.startExecution(payload)
-	p.executionIdleAt = max(p.executionIdleAt, p.executedAt[payload.Hash], p.now)
-	p.runAfter(p.executionIdleAt-p.now, func(p *process) { p.finishExecution(payload) })
+	p.executeFinalized(payload)
 	return nil
-}
-
-func (p *process) finishExecution(payload *protocol.SealedPayload) {
-	if p.host.disk.gapEnd > 0 || payload.Height < p.network.GetFirstHeight() {
-		return
-	}
-	p.executeUpTo(payload.Height)
-	p.schedulePoolTick(0)
-	p.voteForCheckpoint(payload)
-}
-
-func (p *process) executeUpTo(height protocol.Height) {
-	for index := p.chain.Head().Load().Height(); index < height; index++ {
-		payload := p.host.disk.payloads[index]
-		p.chain.Execute(payload, p.getExecutionTime(payload))
-	}
 }
 
 func (p *process) getLastDelivered() *protocol.SealedPayload {
@@ -154,21 +141,6 @@ func (p *process) getLastDelivered() *protocol.SealedPayload {
 		return payloads[len(payloads)-1]
 	}
 	return p.payloads.findPayload(nil)
-}
-
-func (p *process) startExecution(payload *protocol.SealedPayload) {
-	if _, isStarted := p.executedAt[payload.Hash]; !isStarted {
-		p.executedAt[payload.Hash] = max(p.now, p.executedAt[payload.ParentHash]) + p.getExecutionTime(payload)
-		p.runAfter(p.executedAt[payload.Hash]-p.now, func(p *process) { p.chain.Speculate(payload) })
-	}
-}
-
-func (p *process) getExecutionTime(payload *protocol.SealedPayload) time.Duration {
-	byteCount := 0
-	for _, raw := range payload.Transactions {
-		byteCount += len(raw)
-	}
-	return time.Duration(byteCount*p.config.PayloadScale) * p.config.ExecutionTimePerByte
 }
 
 func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {
@@ -179,6 +151,6 @@ func (p *process) voteForCheckpoint(executed *protocol.SealedPayload) {
 	}
 	vote.Signature = p.signers[p.self].Sign(vote.Checkpoint.Statement())
 	p.recordViolation(p.host, p.certifier.CastVote(p.now, vote))
-	p.issueReceipts()
+	p.publishCertificates()
 	p.assembleEnd()
 }

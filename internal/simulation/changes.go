@@ -118,8 +118,10 @@ func (p *process) receiveChange(change *protocol.SignedChange) {
 	}
 }
 
-// changeSource implements duty.Source.
+// changeSource implements transactionpath.Changes.
 type changeSource struct{ *process }
+
+func (s changeSource) GetPendingChange() *protocol.SignedChange { return s.selectChange() }
 
 func (s changeSource) GetBacklog() duty.Backlog {
 	return epochs.BuildBacklog(s.network, s.pendingChange, s.getLastDelivered())

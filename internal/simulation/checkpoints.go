@@ -21,10 +21,26 @@ func (p *process) sendCheckpointMessage(message checkpoint.Message, recipients .
 	}
 	for _, to := range recipients {
 		p.transmit(p.host, to, 0, func(peer *process) {
-			p.recordViolation(peer.host, peer.certifier.AddMessage(peer.now, p.self, message))
-			peer.issueReceipts()
-			peer.assembleEnd()
+			peer.runOnWorker(checkpointWorker, func() {
+				p.chargeCPU(receiveTime)
+				p.recordViolation(peer.host, peer.certifier.AddMessage(peer.now, p.self, message))
+				peer.publishCertificates()
+				peer.assembleEnd()
+			})
 		})
+	}
+}
+
+// publishCertificates follows every change of the certifier.
+func (p *process) publishCertificates() {
+	if height := p.certifier.GetNetworkHeight(); height > p.networkHeight {
+		p.networkHeight = height
+		p.path.ObserveNetworkHeight(height)
+		p.observeExecutedHeight(height)
+	}
+	if height := p.certifier.Certified().Height; height > p.receiptHeight {
+		p.receiptHeight = height
+		p.answerClients()
 	}
 }
 

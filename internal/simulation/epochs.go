@@ -12,7 +12,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/protocol/quorum/quorumtest"
 )
 
 // This file stands in for the goroutines of epochs.Service and for the backfill of statesync. A follower is a
@@ -40,7 +39,7 @@ type epoch struct {
 func (s *Simulation) addEpoch(network *protocol.Network, keys []keyID) *epoch {
 	set := network.ValidatorSet
 	e := &epoch{
-		network: network, keys: keys, signers: set.NewSchemeSigners(quorumtest.Scheme{}.Sign),
+		network: network, keys: keys, signers: set.NewSchemeSigners(chargingScheme{simulation: s}.Sign),
 		decoder: simplex.NewDecoder(network), codec: dispersal.NewCodec(set), checker: newChecker(set, &s.history),
 	}
 	s.epochs = append(s.epochs, e)

@@ -22,7 +22,8 @@ type host struct {
 	// poolLiar is nil for a validator that treats transactions honestly.
 	poolLiar *poolLiar
 	// pinLie is 0 for a validator that treats pins honestly.
-	pinLie PinLie
+	pinLie      PinLie
+	payloadLies PayloadLies
 
 	// isFaulty marks a host that is Byzantine or may lose its disk.
 	isFaulty bool
@@ -34,7 +35,9 @@ type host struct {
 	// isVoteLossExposed is set once the host has voted in a stalled network after losing its disk.
 	isVoteLossExposed bool
 
-	extraSyncTime, pausedUntil, uplinkIdleAt time.Duration
+	extraSyncTime, pausedUntil, uplinkIdleAt, downlinkIdleAt time.Duration
+	// cpuTime sums what the host was charged, at speed 1.
+	cpuTime time.Duration
 	// clockOffset affects the timestamps of payloads, and no timer.
 	clockOffset time.Duration
 }
@@ -50,6 +53,10 @@ type process struct {
 	// self outlasts host.index, which changes while messages of the process are in flight.
 	self    quorum.ValidatorIndex
 	machine *simplex.Machine
+	// machineClockLead is added to the time of machine, by which a liar shortens its block interval.
+	machineClockLead time.Duration
+	// cpu is nil without Config.Machines.
+	cpu *processor
 	application
 	leaders     simplex.ReportLeaders
 	locator     *collectors.Locator
@@ -89,6 +96,9 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 		p.firstUnstartedEpoch, p.switchedAt = previous.firstUnstartedEpoch, s.now
 	}
 	p.self = p.findIndex(h.key)
+	if s.config.Machines != nil {
+		p.cpu = newProcessor(s.config.Machines[h.key])
+	}
 	h.process, h.index = p, p.self
 	s.writeTrace("%s starts at height %d", h, h.disk.getHeight())
 	if s.config.MaxValidatorCount > 0 {
@@ -101,7 +111,7 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 	}
 	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))
 	p.startApplication(previous)
-	deliveredHeight, _ := p.ordering.LastDelivered()
+	deliveredHeight, _ := p.ordering.Application.LastDelivered()
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: p.network, Signer: p.signers[h.index], Codec: p.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
 		GetTopology: p.getTopology, HasCompleteLog: p.firstUnstartedEpoch > 0, HasLostVotes: h.disk.hasLostVotes,
@@ -130,7 +140,11 @@ func (p *process) sendProbes() {
 }
 
 func (p *process) pollDuty() {
-	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty()})
+	isUnfit := !p.host.isLiar() && p.path.IsUnfitToLead()
+	if isUnfit {
+		p.observeUnfitness()
+	}
+	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty(), IsUnfitToLead: isUnfit})
 	p.runAfter(simplex.DutyPollInterval, (*process).pollDuty)
 }
 
@@ -153,7 +167,7 @@ func (s *Simulation) connectHost(h *host) {
 
 func (p *process) reportConnection(peer quorum.ValidatorIndex) {
 	p.stepMachine(simplex.Connected{Peer: peer})
-	p.pool.ObserveConnection(peer)
+	p.path.ObserveConnection(peer)
 }
 
 // CrashValidator stops a validator for the rest of the run.
@@ -183,14 +197,21 @@ func (p *process) stepAfter(delay time.Duration, event simplex.Event) {
 }
 
 func (p *process) stepMachine(event simplex.Event) {
-	for _, effect := range p.machine.Step(p.now, event) {
+	p.runOnWorker(consensusWorker, func() { p.applyEvent(event) })
+}
+
+func (p *process) applyEvent(event simplex.Event) {
+	if _, isMessage := event.(simplex.Received); isMessage {
+		p.chargeCPU(receiveTime)
+	}
+	for _, effect := range p.machine.Step(p.now+p.machineClockLead, event) {
 		if p.config.Trace != nil {
 			p.writeTrace("%s: %s", p.host, formatEffect(effect))
 		}
 		p.recordViolation(p.host, p.checker.checkEffect(p.host, effect))
 		p.performEffect(effect)
 	}
-	if deadline := p.machine.GetDeadline(); p.tickAt <= p.now || deadline < p.tickAt {
+	if deadline := max(p.machine.GetDeadline()-p.machineClockLead, p.now); p.tickAt <= p.now || deadline < p.tickAt {
 		p.tickAt = deadline
 		p.stepAfter(deadline-p.now, simplex.Tick{})
 	}
@@ -207,15 +228,23 @@ func (p *process) performEffect(effect simplex.Effect) {
 	case simplex.WriteLog:
 		p.writeLog(effect)
 	case simplex.BuildPayload:
-		p.proposePayload(effect)
+		p.runOnWorker(applicationWorker, func() { p.proposePayload(effect) })
 	case simplex.VerifyPayload:
 		p.runAfter(p.config.PayloadTime, func(p *process) {
-			p.stepMachine(simplex.PayloadVerified{Ref: effect.Ref, Err: p.verifyPayload(effect.ParentPayload, effect.Payload)})
+			p.runOnWorker(applicationWorker, func() {
+				err := p.verifyPayload(effect.ParentPayload, effect.Payload)
+				p.stepAfter(p.job.elapsed, simplex.PayloadVerified{Ref: effect.Ref, Err: err})
+			})
 		})
 	case simplex.Deliver:
 		p.deliverSegment(effect.Segment)
 	case simplex.ReportLeaders:
+		isNewTerm := effect.Term != p.leaders.Term
 		p.leaders = effect
+		if isNewTerm {
+			p.observeTerm()
+		}
+		p.path.ObserveLeaders(uint64(effect.Term))
 		p.sendFalseComplaints()
 	case simplex.ReportRecovery:
 		p.recovery = &effect
@@ -230,7 +259,7 @@ func (p *process) drawSyncTime() time.Duration {
 // writeLog makes the data durable halfway, so that a crash can also lose only the completion.
 func (p *process) writeLog(write simplex.WriteLog) {
 	halfTime := p.drawSyncTime() / 2
-	p.runAfter(halfTime, func(p *process) {
+	p.runAfter(p.job.elapsed+halfTime, func(p *process) {
 		p.host.disk.writeLog(write)
 		p.recordViolation(p.host, p.checker.checkDurableRecords(p.host, write.Records))
 		p.stepAfter(halfTime, simplex.LogSynced{})
@@ -261,7 +290,7 @@ func (p *process) serveSegment(to quorum.ValidatorIndex, request *simplex.Segmen
 		if remainingBytes <= 0 {
 			return nil, errkind.ErrUnavailable
 		}
-		encoding, err := p.ordering.ReadPayload(height)
+		encoding, err := p.ordering.Application.ReadPayload(height)
 		remainingBytes -= len(encoding)
 		return encoding, err
 	}

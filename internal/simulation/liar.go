@@ -82,7 +82,10 @@ func (h *host) isWithholdingFrom(target *host) bool { return h.lie == Withhold &
 
 func (p *process) proposePayload(request simplex.BuildPayload) {
 	built := simplex.PayloadBuilt{View: request.View, Parent: request.Parent, Payload: p.buildPayload(request.ParentPayload)}
-	delay := p.config.PayloadTime
+	delay := p.config.PayloadTime + p.job.elapsed
+	if p.host.payloadLies&FastBlocks != 0 {
+		p.machineClockLead += p.config.BlockInterval / 2
+	}
 	if p.host.lie == ProposeLate {
 		delay += lateProposalDelay
 	}

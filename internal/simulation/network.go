@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -9,8 +10,7 @@ import (
 )
 
 const (
-	// byteTime is the transmission time of a byte at 1 Gbit/s.
-	byteTime = 8 * time.Nanosecond
+	defaultLinkMegabits = 1000
 	// defaultPayloadScale is that of Config.PayloadScale.
 	defaultPayloadScale = 256
 	// allPeers addresses a broadcast.
@@ -49,10 +49,13 @@ func (s *Simulation) transmitToHost(from, target *host, bulkBytes int, receive f
 	if target.key == from.key || target.process == nil || from.isWithholdingFrom(target) {
 		return
 	}
-	sentAt := s.now
+	sentAt := s.chargeSend(from)
 	if bulkBytes > 0 {
-		from.uplinkIdleAt = max(from.uplinkIdleAt, s.now) + time.Duration(bulkBytes)*byteTime
+		from.uplinkIdleAt = max(from.uplinkIdleAt, sentAt) + s.computeTransferTime(from, bulkBytes)
 		sentAt = from.uplinkIdleAt
+	}
+	if bulkBytes > 0 && s.config.Machines != nil {
+		receive = s.queueOnDownlink(bulkBytes, receive)
 	}
 	copyCount, jitter := 1, s.config.Jitter
 	if !from.isHealed || !target.isHealed {
@@ -60,6 +63,26 @@ func (s *Simulation) transmitToHost(from, target *host, bulkBytes int, receive f
 	}
 	for range copyCount {
 		s.queue.pushTask(sentAt+s.config.GetDelay(from.key, target.key)+s.drawDuration(jitter), target.process, receive)
+	}
+}
+
+func (s *Simulation) computeTransferTime(h *host, byteCount int) time.Duration {
+	megabits := defaultLinkMegabits
+	if s.config.Machines != nil {
+		megabits = cmp.Or(s.config.Machines[h.key].LinkMegabits, megabits)
+	}
+	return time.Duration(8*byteCount) * time.Microsecond / time.Duration(megabits)
+}
+
+// queueOnDownlink delays receive while earlier messages occupy the receiver's link.
+func (s *Simulation) queueOnDownlink(byteCount int, receive func(*process)) func(*process) {
+	return func(p *process) {
+		p.host.downlinkIdleAt = max(p.host.downlinkIdleAt+s.computeTransferTime(p.host, byteCount), s.now)
+		if p.host.downlinkIdleAt == s.now {
+			receive(p)
+		} else {
+			p.runAfter(p.host.downlinkIdleAt-s.now, receive)
+		}
 	}
 }
 

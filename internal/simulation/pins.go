@@ -54,8 +54,8 @@ func (s *Simulation) MeasurePinDelay(blockCount int) (time.Duration, error) {
 	return s.now - start, nil
 }
 
-// pinSource implements duty.Source.
-type pinSource struct{ *process }
+// pinSource implements transactionpath.Pins.
+type pinSource struct{ services }
 
 func (s pinSource) GetBacklog() duty.Backlog {
 	return s.attester.GetBacklog(s.getLastDelivered().PayloadHeader, s.external.getTip(s.host.branch))
@@ -79,26 +79,15 @@ func (s pinSource) SendReport(leader quorum.ValidatorIndex, message []byte) {
 	})
 }
 
-// emptySource is the duty.Source of anchors, of which the external chain has none.
-type emptySource struct{ duty.Source }
-
-func (emptySource) GetBacklog() duty.Backlog { return duty.Backlog{} }
-
-func (p *process) newDutyTracker() *duty.Tracker {
-	return duty.NewTracker(duty.Config{
-		Self: p.self, Pins: pinSource{p}, Anchors: emptySource{}, Changes: changeSource{p},
-		GetTransactionWait: p.pool.GetInclusionWait, NextLeaders: p.listNextLeaders,
-		GetNetworkHeight: func() protocol.Height { return p.receiptHeight },
-	})
-}
-
 func (p *process) findOldestDuty() consensus.Duty {
-	oldest := p.duties.FindOldestDuty(p.now)
-	if p.host.isDutyLiar() && len(p.leaders.Leaders) > 0 {
+	oldest := p.ordering.FindOldestDuty(p.now)
+	if len(p.leaders.Leaders) == 0 || (!p.host.isDutyLiar() && p.host.payloadLies == 0) {
+		return oldest
+	}
+	if leader := p.hosts[p.keys[p.leaders.Leaders[0]]]; leader.isDutyLiar() || leader.payloadLies != 0 {
+		oldest.Wait = 0
+	} else if p.host.isDutyLiar() {
 		oldest.Wait = time.Hour
-		if p.hosts[p.keys[p.leaders.Leaders[0]]].isDutyLiar() {
-			oldest.Wait = 0
-		}
 	}
 	return oldest
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -101,13 +102,13 @@ func (p *process) selectFalseTransactions() (selected [][]byte) {
 	default:
 	}
 	// A cut tail would cost the leader its term.
-	isBlocked, maxCount := make(map[uint64]bool), len(selected)+int(budgetTransactionsPerSecond*p.config.BlockInterval.Seconds())
+	isBlocked, remainingWork := make(map[uint64]bool), computeWork(p.config.BlockInterval).Total
 	for _, next := range p.workload.submitted {
-		if next.latency > 0 || liar.isProposed[next] || len(selected) == maxCount {
+		if next.isAnswered || liar.isProposed[next] || remainingWork <= 0 {
 			continue
 		}
 		if isBlocked[next.Sender] = isBlocked[next.Sender] || p.isWithheld(next); !isBlocked[next.Sender] {
-			selected, liar.isProposed[next] = append(selected, next.raw), true
+			selected, liar.isProposed[next], remainingWork = append(selected, next.raw), true, remainingWork-next.Work.Total
 		}
 	}
 	return selected
@@ -135,6 +136,9 @@ func encodeJunk(content []byte) []byte {
 }
 
 func (p *process) frameLeader() {
+	if liar := p.host.poolLiar; liar == nil || liar.lie != FrameLeader {
+		return
+	}
 	var shared [][]byte
 	var conflicting []mempooltest.Transaction
 	newSpec := func() mempooltest.Transaction {
@@ -151,7 +155,7 @@ func (p *process) frameLeader() {
 		for _, spec := range conflicting {
 			batch = append(batch, p.ledger.NewTransaction(spec))
 		}
-		p.sendPoolMessage(voter.index, mempool.EncodeMessages(mempool.KindLate, batch)[0])
+		p.sendPathMessage(p2p.ChannelLateTransactions, voter.index, mempool.EncodeMessages(mempool.KindLate, batch)[0])
 	}
 	p.runAfter(framingInterval, (*process).frameLeader)
 }

@@ -4,18 +4,15 @@ import (
 	"encoding/binary"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/duty"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// services implements the dependencies of ordering.Application for one process.
-type services struct {
-	*process
-	*mempool.Machine
-}
+// services implements the dependencies of transactionpath.Epoch for one process.
+type services struct{ *process }
 
 func (s services) Last() *watch.Value[*protocol.SealedPayload] {
 	var last watch.Value[*protocol.SealedPayload]
@@ -51,23 +48,23 @@ func (services) AddPinHeaders(*protocol.Payload) error { return nil }
 // StorePin has nothing to do, because every validator knows every header.
 func (services) StorePin(*protocol.Payload) error { return nil }
 
-// SelectClaim returns nil, because the external chain has no anchors.
-func (services) SelectClaim(*protocol.SealedPayload, bitcoin.BlockRef) *protocol.AnchorClaim {
+// emptyAnchors implements transactionpath.Anchors for an external chain without anchors.
+type emptyAnchors struct{ duty.Source }
+
+func (emptyAnchors) GetBacklog() duty.Backlog { return duty.Backlog{} }
+
+func (emptyAnchors) SelectClaim(*protocol.SealedPayload, bitcoin.BlockRef) *protocol.AnchorClaim {
 	return nil
 }
 
-// SelectTransactions appends an entry for Config.TransactionBytesPerSecond, which also makes each payload unique.
-func (s services) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte {
-	byteCount := min(uint64(timestamp-parent.Timestamp)*uint64(s.config.TransactionBytesPerSecond)/1000, s.network.Limits.TransactionBytes)
-	filler := encodeJunk(binary.BigEndian.AppendUint64(make([]byte, int(byteCount)/s.config.PayloadScale), s.random.Uint64()))
-	if s.host.poolLiar != nil {
-		return append(s.selectFalseTransactions(), filler)
-	}
-	return append(s.pool.SelectTransactions(parent, timestamp), filler)
+// buildFiller returns the entry that stands for Config.TransactionBytesPerSecond during elapsed. It also makes each payload unique.
+func (p *process) buildFiller(elapsed protocol.Timestamp) []byte {
+	byteCount := min(uint64(elapsed)*uint64(p.config.TransactionBytesPerSecond)/1000, p.network.Limits.TransactionBytes)
+	return encodeJunk(binary.BigEndian.AppendUint64(make([]byte, int(byteCount)/p.config.PayloadScale), p.random.Uint64()))
 }
 
 // Speculate registers a payload that this process has built.
 func (s services) Speculate(payload *protocol.SealedPayload) {
 	s.payloads.addPayload(payload)
-	s.startExecution(s.payloads.byHash[payload.Hash])
+	s.speculate(s.payloads.byHash[payload.Hash])
 }

@@ -1,4 +1,4 @@
-// Package simulation runs the production consensus, pool, pin and checkpoint state machines of many
+// Package simulation runs the production consensus, transaction path, pin and checkpoint state machines of many
 // validators on one thread, with a fake clock, network, disk and signature scheme.
 //
 // A Config and the calls made on a Simulation determine the whole run. A checker that shares no
@@ -16,9 +16,9 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/protocol/quorum/quorumtest"
 )
 
 const genesisTimestamp = 1_700_000_000_000
@@ -44,6 +44,16 @@ type Config struct {
 	SyncTime, PayloadTime time.Duration
 	ExecutionTimePerByte  time.Duration
 
+	// Machines, unless nil, has the hardware of each host. CPU time is then charged, the base fee follows the rules, the
+	// limit on a payload's bytes follows PayloadScale, and TransactionBytesPerSecond and ExecutionTimePerByte do not apply.
+	Machines []Machine
+	// TransactionScale is the number of real transactions for which one stands, in its work and CPU time. Zero selects 1.
+	TransactionScale int
+	// RulesVersion is that of the genesis. Zero selects the default.
+	RulesVersion uint32
+	// NewPath selects the design of the transaction path. Nil selects NewNodePath.
+	NewPath transactionpath.Constructor
+
 	// Trace, if not nil, receives a line for each effect and fault.
 	Trace io.Writer
 }
@@ -58,6 +68,7 @@ type Simulation struct {
 
 	now   time.Duration
 	queue taskQueue
+	job   job
 	// hosts is indexed by key. Twins follow.
 	hosts             []*host
 	diskLosers        []*host
@@ -66,6 +77,7 @@ type Simulation struct {
 	payloads          payloadRegistry
 	history           history
 	workload          workload
+	observer          observer
 	ledger            *mempooltest.Ledger
 	hasBoundaryFaults bool
 	// violation is the first failed check.
@@ -75,9 +87,17 @@ type Simulation struct {
 // New returns a simulation whose validators start at time 0 with empty disks.
 func New(config Config) *Simulation {
 	config.PayloadScale = cmp.Or(config.PayloadScale, defaultPayloadScale)
-	set, _ := quorumtest.NewSet(config.ValidatorCount)
+	config.TransactionScale = max(config.TransactionScale, 1)
+	if config.NewPath == nil {
+		config.NewPath = NewNodePath
+	}
 	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), external: newExternalChain()}
 	genesis := protocol.NewGenesis(1, genesisTimestamp, bitcoin.Regtest, s.external.tree.Genesis().Ref(), nil)
+	genesis.InitialRulesVersion = cmp.Or(config.RulesVersion, genesis.InitialRulesVersion)
+	if config.Machines != nil {
+		genesis.Limits.TransactionBytes /= uint64(config.PayloadScale)
+	}
+	set, _ := quorum.NewSetWithScheme(config.ValidatorCount, chargingScheme{simulation: s}, nil)
 	network := &protocol.Network{Genesis: *genesis, GenesisHash: [32]byte{byte(config.Seed), byte(config.Seed >> 8)}, ValidatorSet: set}
 	var keys []keyID
 	for key := range keyID(config.ValidatorCount + config.FollowerCount) {
@@ -86,6 +106,8 @@ func New(config Config) *Simulation {
 	s.epoch = s.addEpoch(network.CopyGenesisEpoch(), keys[:config.ValidatorCount])
 	s.payloads = newPayloadRegistry(s.network)
 	s.ledger, s.workload.nonces = mempooltest.NewLedger(s.network), make(map[uint64]uint64)
+	s.ledger.HasFeeMarket = config.Machines != nil
+	s.ledger.Rules, s.violation = protocol.GetRules(network.GetRulesVersion())
 	for _, key := range keys {
 		s.addHost(key)
 	}

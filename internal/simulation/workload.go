@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -18,6 +21,8 @@ const (
 	// The hottest of the senders sends an eighth of the transactions.
 	senderCount    = 1_000_000
 	senderExponent = 1.1
+	// firstNewSender is above the senders of every Stream.
+	firstNewSender = 1 << 40
 	// budgetTransactionsPerSecond is the rate at which the transactions use the whole work budget.
 	budgetTransactionsPerSecond = 10_000
 	// One in priorityInterval transactions has a new sender and twice ordinaryTip.
@@ -31,18 +36,24 @@ type transaction struct {
 	raw         []byte
 	entry       *process
 	submittedAt time.Duration
-	submission  *mempool.Submission
+	hash        common.Hash
+	submission  transactionpath.Submission
+	// observeAnswer, unless nil, receives nil for a receipt, or the error.
+	observeAnswer func(error)
+	isAnswered    bool
 	// latency is 0 until the entry validator has a receipt.
 	latency time.Duration
 }
 
 type workload struct {
 	nonces map[uint64]uint64
-	// newSenderCount counts the senders above senderCount.
+	// newSenderCount counts the senders above firstNewSender.
 	newSenderCount uint64
 	// submitted has the accepted transactions of the current window.
 	submitted []*transaction
 	costs     map[*host]*PoolCost
+	// costly has the transactions of costlySender, by nonce.
+	costly [][]byte
 }
 
 // PoolCost counts the messages that a validator's pool sends and receives, and its recoveries of peers' transactions.
@@ -77,7 +88,7 @@ func (w *workload) computeMaxCost(hosts []*host, duration time.Duration) (highes
 
 func (w *workload) allocateSender() uint64 {
 	w.newSenderCount++
-	return senderCount + w.newSenderCount
+	return firstNewSender + w.newSenderCount
 }
 
 // computeWork returns the work budget of duration.
@@ -137,7 +148,9 @@ func (s *Simulation) MeasureWindow(duration time.Duration) (result Measurement, 
 
 func countLateTransactions(hosts []*host) (count int) {
 	for _, h := range hosts {
-		count += int(h.process.pool.CountLateTransactions())
+		if pool, isLeaderPool := h.process.path.(*transactionpath.LeaderPool); isLeaderPool {
+			count += int(pool.CountLateTransactions())
+		}
 	}
 	return count
 }
@@ -153,10 +166,11 @@ func (s *Simulation) submitTransaction(entries []*host, hasPriority bool) (err e
 	}
 	spec.Nonce = w.nonces[spec.Sender]
 	entry := entries[rand.NewPCG(s.config.Seed, spec.Sender).Uint64()%uint64(len(entries))].process
-	next := &transaction{Transaction: spec, raw: s.ledger.NewTransaction(spec), entry: entry, submittedAt: s.now}
-	if next.submission, err = entry.pool.SubmitTracked(next.raw); err == nil {
+	next := &transaction{Transaction: spec, entry: entry, submittedAt: s.now}
+	s.signTransaction(next)
+	if err = entry.acceptTransaction(next); err == nil {
 		w.nonces[spec.Sender]++
-		w.submitted, entry.pending = append(w.submitted, next), append(entry.pending, next)
+		w.submitted = append(w.submitted, next)
 	}
 	return err
 }
@@ -191,16 +205,36 @@ func (w *workload) computePercentiles(minTip int64) (p50, p99, highest time.Dura
 	return latencies[len(latencies)/2], latencies[len(latencies)*99/100], latencies[len(latencies)-1]
 }
 
-func (p *process) issueReceipts() {
-	certified := p.certifier.Certified()
-	if certified.Height <= p.receiptHeight {
-		return
+func (s *Simulation) signTransaction(next *transaction) {
+	next.raw = s.ledger.NewTransaction(next.Transaction)
+	decoded, _ := s.ledger.DecodeSubmitted(next.raw, 0) // The ledger has just encoded it.
+	next.hash = decoded.Hash()
+}
+
+func (p *process) acceptTransaction(next *transaction) (err error) {
+	if next.submission, err = p.path.SubmitTransaction(next.raw); err == nil {
+		p.pending = append(p.pending, next)
 	}
-	p.receiptHeight = certified.Height
+	return err
+}
+
+// answerClients follows the RPC server: it waits for the outcome of a submission, and then for the certificate of its block.
+func (p *process) answerClients() {
 	p.pending = slices.DeleteFunc(p.pending, func(pending *transaction) bool {
-		if location, isFound, _ := p.chain.GetTransactionLocation(pending.submission.Hash()); isFound && location.Height <= certified.Height {
-			pending.latency = p.now - pending.submittedAt
+		select {
+		case <-pending.submission.Done():
+		default:
+			return false
 		}
-		return pending.latency > 0
+		err := pending.submission.Err()
+		if location, isFound, _ := p.chain.GetTransactionLocation(pending.hash); isFound && location.Height > p.receiptHeight {
+			return false
+		} else if isFound {
+			pending.latency, err = p.now-pending.submittedAt, nil
+		}
+		if pending.isAnswered = true; pending.observeAnswer != nil {
+			pending.observeAnswer(err)
+		}
+		return true
 	})
 }

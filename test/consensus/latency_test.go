@@ -28,12 +28,10 @@ var (
 // startRegions returns a healthy network of 150 validators in three regions, after a warm-up. A
 // 100 ms block has 0.25 MB and executes in 50 ms.
 func startRegions(t *testing.T, edits ...func(*simulation.Config)) *simulation.Simulation {
-	roundTripMilliseconds := [3][3]time.Duration{{1, 40, 150}, {40, 1, 110}, {150, 110, 1}}
-	getRegion := func(index quorum.ValidatorIndex) int { return min(int(index)/64, 1) + int(index)/(64+49) }
 	config := simulation.Config{
 		Seed: *firstSeed, ValidatorCount: validatorCount, Settings: leadership.Settings{BlockInterval: *blockInterval, TermDuration: time.Hour}, MaxDirectBytes: *maxDirectBytes,
 		GetDelay: func(from, to quorum.ValidatorIndex) time.Duration {
-			return roundTripMilliseconds[getRegion(from)][getRegion(to)] * time.Millisecond / 2
+			return simulation.GetRegionDelay(validatorCount, from, to)
 		},
 		Jitter: 5 * time.Millisecond, TransactionBytesPerSecond: 2_500_000,
 		SyncTime: 3 * time.Millisecond, PayloadTime: 10 * time.Millisecond, ExecutionTimePerByte: 200 * time.Nanosecond,

@@ -18,11 +18,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// BaseFee is that of every block, in wei.
+// BaseFee is that of the genesis block, in wei, and of every block unless Ledger.HasFeeMarket.
 const BaseFee = params.GWei
-
-// skippedWork is the work of an entry that is examined and not executed.
-var skippedWork = protocol.Work{Total: 8000, Serial: 500}
 
 // Transaction describes a transaction. FeeCap and GasLimit have sufficient defaults.
 type Transaction struct {
@@ -31,6 +28,8 @@ type Transaction struct {
 	GasLimit              uint64
 	DataBytes             int
 	Work                  protocol.Work
+	// TimePercent is the CPU time of each unit of Work, relative to the usual one. Zero means 100.
+	TimePercent int64
 }
 
 // GetAddress returns the address of Transaction.Sender or Transaction.Callee.
@@ -48,18 +47,23 @@ type derivedBlock struct {
 	parent  *derivedBlock
 	nonces  map[common.Address]uint64
 	gasUsed uint64
+	baseFee int64
+	// load is the result of MeasureLoad.
+	load protocol.Work
 }
 
 // Ledger derives each block once for all nodes.
 type Ledger struct {
 	// IsUnfunded marks the senders whose balance is zero. All others can afford anything.
 	IsUnfunded map[common.Address]bool
+	// Rules decide the budget, and with HasFeeMarket also the base fee. Both may change until the first block is derived.
+	Rules        *protocol.Rules
+	HasFeeMarket bool
 
 	network      *protocol.Network
-	rules        *protocol.Rules
 	signer       types.Signer
 	transactions map[string]*execution.Transaction
-	works        map[*execution.Transaction]protocol.Work
+	specs        map[*execution.Transaction]Transaction
 	// blocks is keyed by payload hash.
 	blocks map[common.Hash]*derivedBlock
 	// finalized is indexed by height, and nonceUpdates covers its blocks.
@@ -71,12 +75,13 @@ type Ledger struct {
 // NewLedger returns a ledger at the genesis of network.
 func NewLedger(network *protocol.Network) *Ledger {
 	l := &Ledger{
-		IsUnfunded: make(map[common.Address]bool), network: network, rules: protocol.GetCurrentRules(), signer: types.LatestSigner(execution.NewChainConfig(network)),
-		transactions: make(map[string]*execution.Transaction), works: make(map[*execution.Transaction]protocol.Work),
+		IsUnfunded: make(map[common.Address]bool), network: network, Rules: protocol.GetCurrentRules(), signer: types.LatestSigner(execution.NewChainConfig(network)),
+		transactions: make(map[string]*execution.Transaction), specs: make(map[*execution.Transaction]Transaction),
 		nonceUpdates: make(map[common.Address][]nonceUpdate), locations: make(map[common.Hash]execution.TransactionLocation),
 	}
 	payload := network.GenesisPayload()
-	genesis := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader, Block: l.sealBlock(payload, protocol.WorkReport{}, nil)}}
+	genesis := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader}, baseFee: BaseFee}
+	l.sealBlock(genesis, payload, protocol.WorkReport{}, nil)
 	l.blocks, l.finalized = map[common.Hash]*derivedBlock{payload.Hash: genesis}, []*derivedBlock{genesis}
 	return l
 }
@@ -98,7 +103,7 @@ func (l *Ledger) NewTransaction(spec Transaction) []byte {
 	// Neither call fails for a transaction of this type.
 	_, _ = types.Sender(fixedSenderSigner{l.signer, transaction.Sender}, transaction.Transaction)
 	transaction.Raw, _ = transaction.MarshalBinary()
-	l.transactions[string(transaction.Raw)], l.works[transaction] = transaction, spec.Work
+	l.transactions[string(transaction.Raw)], l.specs[transaction] = transaction, spec
 	return transaction.Raw
 }
 
@@ -130,18 +135,31 @@ func (l *Ledger) DeriveBlock(payload *protocol.SealedPayload) *execution.Block {
 	return l.blocks[payload.Hash].Block
 }
 
+// MeasureLoad returns the work of the block of payload with its skipped entries, weighted by Transaction.TimePercent.
+// It is zero if the block of the parent has not been derived.
+func (l *Ledger) MeasureLoad(payload *protocol.SealedPayload) protocol.Work {
+	if l.DeriveBlock(payload) == nil {
+		return protocol.Work{}
+	}
+	return l.blocks[payload.Hash].load
+}
+
 func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayload) *derivedBlock {
 	block := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader}, parent: parent, nonces: make(map[common.Address]uint64)}
-	block.Payload.RulesVersion = l.rules.Version
+	block.Payload.RulesVersion, block.baseFee = l.Rules.Version, BaseFee
+	if l.HasFeeMarket {
+		block.baseFee = execution.ComputeNextBaseFee(l.Rules, parent.ExtractHeader()).Int64()
+	}
 	report := protocol.WorkReport{ElapsedMilliseconds: payload.Timestamp.CountMillisecondsSince(parent.Payload.Timestamp)}
-	report.Remaining = l.rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
+	report.Remaining = l.Rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
 	var included []*types.Transaction
 	for _, raw := range payload.Transactions {
 		skipped := execution.SkippedTransaction{Reason: execution.ErrBudgetExhausted, IsDeferred: true}
 		transaction := l.transactions[string(raw)]
 		if report.Remaining.IsPositive() {
 			if skipped.IsDeferred, skipped.Reason = l.checkTransaction(block, transaction); skipped.Reason != nil {
-				report.Remaining = report.Remaining.Subtract(skippedWork)
+				work := l.Rules.Rates.SkippedEntry.Add(l.Rules.Rates.EntryByte.Scale(int64(len(raw))))
+				report.Remaining, block.load = report.Remaining.Subtract(work), block.load.Add(work)
 			}
 		}
 		if skipped.Reason != nil {
@@ -149,14 +167,15 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 			block.Skipped = append(block.Skipped, skipped)
 			continue
 		}
-		work := l.works[transaction]
+		work, timePercent := l.specs[transaction].Work, cmp.Or(l.specs[transaction].TimePercent, 100)
+		block.load = block.load.Add(protocol.Work{Total: work.Total * timePercent / 100, Serial: work.Serial * timePercent / 100})
 		report.Paid, report.Remaining = report.Paid.Add(work), report.Remaining.Subtract(work)
 		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
 		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, protocol.TransactionWork{Work: work})
 		block.Receipts = append(block.Receipts, &types.Receipt{GasUsed: min(uint64(work.Total), transaction.Gas())})
 		block.gasUsed += block.Receipts[len(block.Receipts)-1].GasUsed
 	}
-	block.Block.Block = l.sealBlock(payload, report, included)
+	l.sealBlock(block, payload, report, included)
 	return block
 }
 
@@ -169,7 +188,7 @@ func (l *Ledger) checkTransaction(block *derivedBlock, transaction *execution.Tr
 		return false, core.ErrNonceTooLow
 	case transaction.Nonce() > nonce:
 		return true, core.ErrNonceTooHigh
-	case transaction.GasFeeCap().Int64() < BaseFee:
+	case transaction.GasFeeCap().Int64() < block.baseFee:
 		return true, core.ErrFeeCapTooLow
 	case l.IsUnfunded[transaction.Sender]:
 		return false, core.ErrInsufficientFunds
@@ -179,10 +198,10 @@ func (l *Ledger) checkTransaction(block *derivedBlock, transaction *execution.Tr
 	return false, nil
 }
 
-func (l *Ledger) sealBlock(payload *protocol.SealedPayload, report protocol.WorkReport, included []*types.Transaction) *types.Block {
-	return types.NewBlockWithHeader(&types.Header{
+func (l *Ledger) sealBlock(block *derivedBlock, payload *protocol.SealedPayload, report protocol.WorkReport, included []*types.Transaction) {
+	block.Block.Block = types.NewBlockWithHeader(&types.Header{
 		Number: new(big.Int).SetUint64(uint64(payload.Height)), Time: payload.Timestamp.Seconds(), MixDigest: payload.Hash, Difficulty: new(big.Int),
-		GasLimit: l.network.Limits.Gas, BaseFee: big.NewInt(BaseFee), RequestsHash: new(report.Encode()),
+		GasLimit: l.network.Limits.Gas, GasUsed: block.gasUsed, BaseFee: big.NewInt(block.baseFee), RequestsHash: new(report.Encode()),
 	}).WithBody(types.Body{Transactions: included})
 }
 

@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// PayloadLies is a set of ways in which a leader changes valid proposals. They apply to any design of the transaction path.
+type PayloadLies int
+
+const (
+	// CostlyPayloads puts the liars' own paid transactions of the costliest serial code before all others, as pinbench's costly_payloads does.
+	CostlyPayloads PayloadLies = 1 << iota
+	// JunkPayloads appends the parent's transactions and invalid entries that use up the budget, as junk_payloads does.
+	JunkPayloads
+	// Censorship omits every transaction of a client.
+	Censorship
+	// SlowTimestamps advances the timestamp by 1 ms for each block, until it is maxTimestampLag old.
+	SlowTimestamps
+	// FastBlocks proposes twice in each block interval.
+	FastBlocks
+	allPayloadLies = FastBlocks<<1 - 1
+)
+
+const (
+	costlyTransactionCount = 64
+	// costlySender is above the senders of all clients.
+	costlySender = 1 << 48
+	// costlyTimePercent is the CPU time of the costliest code, relative to the same work of the mission mix.
+	costlyTimePercent = 133
+	// maxTimestampLag is a second below what voters accept.
+	maxTimestampLag = 9 * time.Second
+)
+
+// lyingMempool applies the lies of a host to the selection of its path.
+type lyingMempool struct {
+	ordering.Mempool
+	process *process
+}
+
+func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) (selected [][]byte) {
+	p, lies := m.process, m.process.host.payloadLies
+	switch {
+	case lies&Censorship != 0:
+	case p.host.poolLiar != nil:
+		selected = p.selectFalseTransactions()
+	default:
+		selected = m.Mempool.SelectTransactions(parent, timestamp)
+	}
+	if lies&CostlyPayloads != 0 {
+		selected = slices.Concat(p.listCostlyTransactions(), selected)
+	}
+	if lies&JunkPayloads != 0 {
+		selected = slices.Concat(selected, parent.Transactions[:min(len(parent.Transactions), len(selected))], slices.Repeat([][]byte{encodeJunk(nil)}, junkCount))
+	}
+	if p.cpu == nil {
+		return append(selected, p.buildFiller(timestamp-parent.Timestamp))
+	}
+	if p.host.isLiar() {
+		return truncateToLimits(selected, p.network.Limits)
+	}
+	return selected
+}
+
+func truncateToLimits(selected [][]byte, limits protocol.BlockLimits) [][]byte {
+	var byteCount uint64
+	for index, raw := range selected {
+		if byteCount += uint64(len(raw)); byteCount > limits.TransactionBytes || uint64(index) == limits.TransactionCount {
+			return selected[:index]
+		}
+	}
+	return selected
+}
+
+// listCostlyTransactions continues the nonce that costlySender has at this node's head.
+func (p *process) listCostlyTransactions() [][]byte {
+	nonce, _ := p.chain.GetState(p.chain.Head().Load().Height()).GetNonce(mempooltest.GetAddress(costlySender)) // The model has no read errors.
+	for w := &p.workload; len(w.costly) < int(nonce)+costlyTransactionCount; {
+		w.costly = append(w.costly, p.ledger.NewTransaction(mempooltest.Transaction{
+			Sender: costlySender, Callee: costlySender, Nonce: uint64(len(w.costly)), GasLimit: params.MaxTxGas, Work: CostliestWork, TimePercent: costlyTimePercent,
+		}))
+	}
+	return p.workload.costly[nonce:][:costlyTransactionCount]
+}
+
+// getPayloadClock returns the time by which p builds and verifies payloads.
+func (p *process) getPayloadClock() time.Time {
+	if p.isBuilding && p.host.payloadLies&SlowTimestamps != 0 {
+		return p.getMonotonicTime().Add(-maxTimestampLag)
+	}
+	return p.getMonotonicTime().Add(p.host.clockOffset)
+}
+
+// selectApplication returns payload rules without backpressure for a validator that lies about transactions.
+func (p *process) selectApplication() *ordering.Application {
+	application := p.ordering.Application
+	application.Backlog = p.backlog
+	if p.host.poolLiar != nil || p.host.payloadLies != 0 {
+		application.Backlog = nil
+	}
+	return application
+}
+
+func (h *host) isLiar() bool { return h.lie != NoLie || h.isDutyLiar() || h.payloadLies != 0 }

@@ -1,0 +1,84 @@
+package consensus
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
+	"github.com/pinchain/pinchain/internal/simulation"
+	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
+)
+
+const reportWindow = 4 * time.Second
+
+// designs has each design of the transaction path by its name in the flag -design.
+var designs = map[string]transactionpath.Constructor{"node": simulation.NewNodePath}
+
+var (
+	designName    = flag.String("design", "node", "design of the transaction path in the Path tests")
+	pathSeedCount = flag.Uint64("path-seeds", 8, "number of seeds of TestPathRandomLoad")
+	// The node's pool violates the other properties in many seeds: see TestPathCases.
+	propertyDigits   = flag.String("properties", "1", "the properties that TestPathRandomLoad requires, such as 12345; it logs violations of the others")
+	transactionScale = flag.Int("scale", 0, "real transactions for each simulated one in the Path tests, or 0 for the scenario's own number")
+)
+
+func readThreadTime(t testing.TB) time.Duration {
+	var now unix.Timespec
+	require.NoError(t, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return time.Duration(now.Nano())
+}
+
+// runScenario logs the scenario, the figures of each window, the CPU time of the run and the command that replays it.
+func runScenario(t testing.TB, scenario simulation.Scenario) simulation.Result {
+	if scenario.NewPath == nil {
+		require.Contains(t, designs, *designName)
+		scenario.NewPath = designs[*designName]
+	}
+	if *transactionScale > 0 {
+		scenario.TransactionScale = *transactionScale
+	}
+	if *isTracing {
+		scenario.Trace = os.Stdout
+	}
+	t.Logf("seed %d: %s", scenario.Seed, scenario)
+	t.Logf("replay: go test ./test/consensus -v -run '^%s$' -seed %d -path-seeds 1 -design %s -scale %d -properties %s",
+		strings.ReplaceAll(t.Name(), "/", "$/^"), scenario.Seed, *designName, *transactionScale, *propertyDigits)
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	startTime := readThreadTime(t)
+	result, err := scenario.Run()
+	require.NoError(t, err)
+	for start := time.Duration(0); start < scenario.Duration; start += reportWindow {
+		t.Log(result.MeasureWindow(start, min(start+reportWindow, scenario.Duration)))
+	}
+	for _, term := range result.Terms {
+		t.Logf("term %+v", term)
+	}
+	t.Logf("simulated busy cores: median %.1f, highest %.1f; the run took %.1f core-seconds", result.MedianCores, result.MaxCores, (readThreadTime(t) - startTime).Seconds())
+	return result
+}
+
+func TestPathRandomLoad(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*pathSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := runScenario(t, simulation.DrawScenario(seed))
+			for _, property := range pathcheck.ListProperties() {
+				if err := result.Check(property); err != nil && strings.Contains(*propertyDigits, fmt.Sprint(int(property))) {
+					t.Errorf("seed %d violates %v", seed, err)
+				} else if err != nil {
+					t.Logf("seed %d violates %v", seed, err)
+				}
+			}
+		})
+	}
+}
