@@ -229,7 +229,7 @@ func upgradeValidators(t *testing.T, validators []*operator, follower *operator,
 	change := proposer.proposeChange("--rules-version", fmt.Sprint(protocol.GetMaxRulesVersion()+1))
 	for index, o := range validators {
 		if index == 2 {
-			require.Contains(t, proposer.runFailingNetworkCommand("check", change.path), "carol: implements rules up to version 3")
+			require.Contains(t, proposer.runFailingNetworkCommand("check", change.path), fmt.Sprint("carol: implements rules up to version ", protocol.GetMaxRulesVersion()))
 		}
 		o.programPath = programPath
 		o.restartNode()
