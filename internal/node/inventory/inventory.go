@@ -39,7 +39,7 @@ const (
 	// maxNumber leaves room for the arithmetic of gaps.Set.
 	maxNumber = math.MaxInt64
 	// maxParsedRanges fits every set of a Report.
-	maxParsedRanges = 4096
+	maxParsedRanges = 512
 )
 
 // Ranges is an immutable set of items of each Kind.

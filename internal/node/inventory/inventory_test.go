@@ -56,3 +56,13 @@ func FuzzParseRanges(f *testing.F) {
 		}
 	})
 }
+
+func TestTallyListsTheItemsBelowACount(t *testing.T) {
+	var tally Tally
+	tally.AddRanges(ListAll(), 1)
+	tally.AddRanges(mustParseRanges(t, "payloads:1-10,bodies:5-9223372036854775807"), -1)
+	tally.AddRanges(mustParseRanges(t, "payloads:8-12"), -1)
+	require.Equal(t, "payloads:8-10", tally.ListBelow(0).String())
+	require.Equal(t, "payloads:1-12,bodies:5-9223372036854775807", tally.ListBelow(1).String())
+	require.Equal(t, ListAll(), new(Tally).ListBelow(1))
+}

@@ -11,12 +11,13 @@ import (
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // prunedKeyword stands for Waiver.IsPrunedGivenUp in the text of ParseGivenUp.
 const prunedKeyword = "pruned"
 
-// ErrHistoryAtRisk means that a change removes a validator that may hold the last copy of some history.
+// ErrHistoryAtRisk means that a change removes a validator that may hold one of the last copies of some history.
 var ErrHistoryAtRisk = errors.New("the change may lose history")
 
 // Waiver is what an operator accepts for one command. Its zero value accepts nothing.
@@ -25,7 +26,7 @@ type Waiver struct {
 	IsForced bool
 	// GivenUp is history that no new validator has to hold.
 	GivenUp inventory.Ranges
-	// IsPrunedGivenUp adds what all current new validators prune. No fixed range names that, because it grows with each block.
+	// IsPrunedGivenUp adds what any new validator prunes. No fixed range names that, because it grows with each block.
 	IsPrunedGivenUp bool
 }
 
@@ -42,6 +43,8 @@ func (w *Waiver) ParseGivenUp(text string) (err error) {
 type validatorState struct {
 	pinapi.ValidatorReadiness
 	name string
+	// isJoining is set if its identity key is not in the current set.
+	isJoining bool
 	// report is empty if the validator is unreachable.
 	report inventory.Report
 }
@@ -55,65 +58,80 @@ func parseState(validator protocol.NamedValidator, reply pinapi.ValidatorReadine
 	return validatorState{ValidatorReadiness: reply, name: validator.Name, report: report}
 }
 
-// listHistoryAtRisk returns the items that departing may hold, that no current new validator holds, and that the waiver does not give up.
-// departing may hold whatever it has neither pruned nor given up: an unreachable one anything, and another what is on an unmounted disk.
-func (r Readiness) listHistoryAtRisk(departing validatorState) inventory.Ranges {
-	atRisk := inventory.ListAll().RemoveRanges(departing.report.Pruned).RemoveRanges(departing.report.GivenUp).RemoveRanges(r.waiver.GivenUp)
-	for _, holder := range r.listHolders() {
-		atRisk = atRisk.IntersectRanges(holder.report.ListAbsent())
-		// Two validators that retain equally much prune a block at different times.
-		for kind, pruned := range departing.report.Pruned {
-			if len(pruned) > 0 && departing.RetainedBlocks > 0 && holder.RetainedBlocks >= departing.RetainedBlocks {
-				atRisk[kind] = atRisk[kind].RemoveSet(holder.report.Pruned[kind])
-			}
-		}
-	}
-	if r.waiver.IsPrunedGivenUp {
-		return atRisk.RemoveRanges(r.listPrunedByAll())
-	}
-	return atRisk
-}
-
 // listHolders returns the new validators whose reports count. One that is not current may lack blocks above its head.
 func (r Readiness) listHolders() []validatorState {
 	return slices.DeleteFunc(slices.Clone(r.validators), func(state validatorState) bool { return !state.Current })
 }
 
-func (r Readiness) listPrunedByAll() inventory.Ranges {
-	pruned := inventory.ListAll()
+// listPrunedByAny returns the meaning of Waiver.IsPrunedGivenUp.
+func (r Readiness) listPrunedByAny() (pruned inventory.Ranges) {
 	for _, holder := range r.listHolders() {
-		pruned = pruned.IntersectRanges(holder.report.Pruned)
+		pruned = pruned.AddRanges(holder.report.Pruned)
 	}
 	return pruned
 }
 
-// checkHistory returns an error that wraps ErrHistoryAtRisk unless the new validators hold all that the departing ones may hold.
-func (r Readiness) checkHistory() error {
-	var (
-		atRisk inventory.Ranges
-		names  []string
-	)
+// listPossibleHoldings returns what departing may hold and the waiver keeps. It may hold whatever it has neither pruned nor
+// given up: an unreachable one anything, and another what is on an unmounted disk.
+func (r Readiness) listPossibleHoldings(departing validatorState) inventory.Ranges {
+	holdings := inventory.ListAll().RemoveRanges(departing.report.Pruned).RemoveRanges(departing.report.GivenUp).RemoveRanges(r.waiver.GivenUp)
+	if r.waiver.IsPrunedGivenUp {
+		return holdings.RemoveRanges(r.listPrunedByAny())
+	}
+	// Two validators that retain equally much prune a block at different times.
+	for _, holder := range r.listHolders() {
+		for kind, pruned := range departing.report.Pruned {
+			if len(pruned) > 0 && departing.RetainedBlocks > 0 && holder.RetainedBlocks >= departing.RetainedBlocks {
+				holdings[kind] = holdings[kind].RemoveSet(holder.report.Pruned[kind])
+			}
+		}
+	}
+	return holdings
+}
+
+// listHistoryAtRisk returns the items of which the change may reduce the copies, and that at most f new validators hold.
+// A report is only a claim, so f+1 are needed for an honest holder. A network with fewer copies must still be able to replace a holder.
+func (r Readiness) listHistoryAtRisk() inventory.Ranges {
+	var copies, addedCopies inventory.Tally
+	for _, holder := range r.listHolders() {
+		holdings := inventory.ListAll().RemoveRanges(holder.report.ListAbsent())
+		copies.AddRanges(holdings, 1)
+		if holder.isJoining {
+			addedCopies.AddRanges(holdings, 1)
+		}
+	}
 	for _, departing := range r.departing {
-		ranges := r.listHistoryAtRisk(departing)
-		if ranges.IsEmpty() {
+		addedCopies.AddRanges(r.listPossibleHoldings(departing), -1)
+	}
+	return addedCopies.ListBelow(0).IntersectRanges(copies.ListBelow(r.countSafeCopies()))
+}
+
+func (r Readiness) countSafeCopies() int { return quorum.ComputeMaxFaulty(len(r.validators)) + 1 }
+
+// checkHistory returns an error that wraps ErrHistoryAtRisk, and names the value of --give-up, unless listHistoryAtRisk is empty.
+func (r Readiness) checkHistory() error {
+	atRisk := r.listHistoryAtRisk()
+	if atRisk.IsEmpty() {
+		return nil
+	}
+	var names []string
+	for _, departing := range r.departing {
+		if r.listPossibleHoldings(departing).IntersectRanges(atRisk).IsEmpty() {
 			continue
 		}
 		name := departing.name
 		if departing.Error != "" {
 			name += " (unreachable)"
 		}
-		atRisk, names = atRisk.AddRanges(ranges), append(names, name)
+		names = append(names, name)
 	}
-	if atRisk.IsEmpty() {
-		return nil
-	}
-	unpruned := atRisk.RemoveRanges(r.listPrunedByAll())
+	unpruned := atRisk.RemoveRanges(r.listPrunedByAny())
 	flagValue := unpruned.String()
 	if !atRisk.RemoveRanges(unpruned).IsEmpty() {
 		flagValue = strings.TrimSuffix(prunedKeyword+","+flagValue, ",")
 	}
-	return fmt.Errorf("%w: no current validator of the new set holds %s, and the change removes the key of a possible holder: %s; "+
-		"let a new validator fetch that history, or pass --give-up %s", ErrHistoryAtRisk, atRisk, strings.Join(names, ", "), flagValue)
+	return fmt.Errorf("%w: it removes the key of %s, which may hold %s, and the new set has fewer copies than %d; "+
+		"let more new validators fetch that history, or pass --give-up %s", ErrHistoryAtRisk, strings.Join(names, ", "), atRisk, r.countSafeCopies(), flagValue)
 }
 
 // GiveUpHistory makes the node stop waiting for the items of ranges that it is missing, and returns those.

@@ -29,26 +29,32 @@ func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
 		syncing     = complete
 	)
 	syncing.Current = false
+	markJoining := func(state validatorState) validatorState {
+		state.isJoining = true
+		return state
+	}
 	for name, test := range map[string]struct {
 		// The new set has three times quorumMember.
 		quorumMember, lastMember, departing validatorState
 		// expectedFlag is the value of --give-up that the refusal names.
 		expectedFlag string
 	}{
-		"the new set holds everything":         {complete, stopped, stopped, ""},
-		"one new validator holds everything":   {pruning, complete, stopped, ""},
-		"all prune equally":                    {pruning, pruning, pruningLate, ""},
-		"all have given up the same branch":    {incomplete, incomplete, incomplete, ""},
-		"a stopped one may hold a branch":      {incomplete, incomplete, stopped, "branches:1"},
-		"a running one holds a branch":         {incomplete, incomplete, complete, "branches:1"},
-		"a stopped one may be unpruned":        {pruning, pruning, stopped, "pruned"},
-		"the only unpruned one leaves":         {pruning, pruning, complete, "pruned"},
-		"one that retains more leaves":         {pruning, pruning, pruningLess, "pruned"},
-		"the only holder of old bodies leaves": {pruning, pruning, archive, "pruned"},
-		"its successor is fetching":            {pruning, fetching, complete, "payloads:1-20"},
-		"its successor is stopped":             {pruning, stopped, complete, "pruned"},
-		"its successor is not current":         {pruning, syncing, complete, "pruned"},
-		"its report is invalid":                {incomplete, incomplete, invalid, "branches:1"},
+		"the new set holds everything":              {complete, stopped, stopped, ""},
+		"a successor holds everything":              {pruning, markJoining(complete), stopped, ""},
+		"one claim to hold everything may be false": {pruning, complete, complete, "pruned"},
+		"one claim to hold a branch may be false":   {incomplete, complete, stopped, "branches:1"},
+		"all prune equally":                         {pruning, pruning, pruningLate, ""},
+		"all have given up the same branch":         {incomplete, incomplete, incomplete, ""},
+		"a stopped one may hold a branch":           {incomplete, incomplete, stopped, "branches:1"},
+		"a running one holds a branch":              {incomplete, incomplete, complete, "branches:1"},
+		"a stopped one may be unpruned":             {pruning, pruning, stopped, "pruned"},
+		"the only unpruned one leaves":              {pruning, pruning, complete, "pruned"},
+		"one that retains more leaves":              {pruning, pruning, pruningLess, "pruned"},
+		"the only holder of old bodies leaves":      {pruning, pruning, archive, "pruned"},
+		"its successor is fetching":                 {pruning, markJoining(fetching), complete, "pruned"},
+		"its successor is stopped":                  {pruning, markJoining(stopped), complete, "pruned"},
+		"its successor is not current":              {pruning, markJoining(syncing), complete, "pruned"},
+		"its report is invalid":                     {incomplete, incomplete, invalid, "branches:1"},
 	} {
 		readiness := Readiness{
 			change:     &protocol.NetworkChange{Validators: make([]protocol.NamedValidator, 4)},

@@ -4,7 +4,7 @@
 // Invariants:
 //   - Only Operator.SignChange signs a change, in the caller's process. The node never receives that signature alone.
 //   - Whoever holds q signatures can end the epoch. So, unless forced, no signature is created before a quorum of
-//     the new validators is ready, and some of them hold all history that a departing one may hold and the operator keeps.
+//     the new validators is ready, and enough of them hold all history that a departing one may hold and the operator keeps.
 package netchange
 
 import (

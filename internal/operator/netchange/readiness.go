@@ -47,9 +47,7 @@ func (o *Operator) probeBothSets(ctx context.Context, change *protocol.NetworkCh
 	if err != nil {
 		return readiness, err
 	}
-	isDeparting := func(current protocol.NamedValidator) bool {
-		return !slices.ContainsFunc(change.Validators, func(next protocol.NamedValidator) bool { return slices.Equal(next.IdentityKey, current.IdentityKey) })
-	}
+	isDeparting := func(current protocol.NamedValidator) bool { return !hasIdentityKey(change.Validators, current) }
 	readiness.waiver, readiness.endVoterCount, readiness.endQuorum = waiver, o.countEndVoters(readiness), o.Network.ValidatorSet.Quorum()
 	if readiness.endVoterCount >= readiness.endQuorum && !slices.ContainsFunc(o.Validators, isDeparting) {
 		return readiness, nil
@@ -69,6 +67,12 @@ func (o *Operator) probeBothSets(ctx context.Context, change *protocol.NetworkCh
 		}
 	}
 	return readiness, nil
+}
+
+func hasIdentityKey(validators []protocol.NamedValidator, sought protocol.NamedValidator) bool {
+	return slices.ContainsFunc(validators, func(validator protocol.NamedValidator) bool {
+		return slices.Equal(validator.IdentityKey, sought.IdentityKey)
+	})
 }
 
 // countEndVoters returns the number of validators of the current epoch that are current in one of probes. One that
@@ -108,7 +112,9 @@ func (o *Operator) requestStates(ctx context.Context, change *protocol.NetworkCh
 		return readiness, fmt.Errorf("pin_checkNetworkChange lists %d validators, expected %d", len(replies), len(change.Validators))
 	}
 	for index, reply := range replies {
-		readiness.validators = append(readiness.validators, parseState(change.Validators[index], reply))
+		state := parseState(change.Validators[index], reply)
+		state.isJoining = !hasIdentityKey(o.Validators, change.Validators[index])
+		readiness.validators = append(readiness.validators, state)
 	}
 	return readiness, nil
 }
