@@ -141,6 +141,14 @@ groups:
           summary: A validator has signed conflicting votes.
           runbook: docs/operations.md#equivocation
 
+      - alert: PinchainHistoryMissing
+        expr: pinchain_history_missing == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The node has lacked some of its history for an hour.
+          runbook: docs/operations.md#missing-history
+
       - alert: PinchainDiskAlmostFull
         expr: >-
           pinchain_disk_free_bytes < 5 * 2^30 or pinchain_disk_free_bytes < pinchain_disk_size_bytes / 20

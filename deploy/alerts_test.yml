@@ -163,3 +163,14 @@ tests:
         eval_time: 7m
         exp_samples:
           - { labels: '{alertname="PinchainBlocksStalled"}', value: 1 }
+
+  - name: only history that stays missing for an hour fires
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_history_missing{instance="restored"}', values: 1x30 0x40 }
+      - { series: 'pinchain_history_missing{instance="waiting"}', values: 1x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="PinchainHistoryMissing",instance="waiting"}', value: 1 }

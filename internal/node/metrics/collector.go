@@ -102,6 +102,7 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge(output, "epoch", status.Epoch, "Epoch in which the node runs.")
 	sendGauge(output, "rules_version", status.RulesVersion, "Rules version of that epoch.")
 	sendGauge(output, "max_rules_version", status.MaxRulesVersion, "Highest rules version that this program implements.")
+	sendGauge(output, "history_missing", min(len(status.Sync.History.Missing), 1), "1 if the node lacks history that it retains and that is not given up, and 0 otherwise.")
 	collectTerm(output, status)
 	publisher := status.AnchorPublisher
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")
