@@ -143,16 +143,18 @@ func (s *Service) startExchanges(ctx context.Context, exchanges *sync.WaitGroup,
 		if _, isOpen := s.openExchanges.LoadOrStore(address, true); !isOpen {
 			exchanges.Go(func() {
 				defer s.openExchanges.Delete(address)
-				s.runExchange(ctx, address)
+				_ = s.runExchange(ctx, address)
 			})
 		}
 	}
 }
 
-func (s *Service) runExchange(ctx context.Context, address string) {
-	if err := s.exchangeEnds(ctx, address); err != nil {
+func (s *Service) runExchange(ctx context.Context, address string) error {
+	err := s.exchangeEnds(ctx, address)
+	if err != nil {
 		s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
 	}
+	return err
 }
 
 func (s *Service) listUnconnectedAddresses() (addresses []string) {

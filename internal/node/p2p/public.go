@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -21,6 +22,9 @@ const (
 	// publicRequestTimeout covers the three round trips of a request, each of up to 2 s.
 	publicRequestTimeout = 6 * time.Second
 )
+
+// ErrUnanswered means that an address accepted the connection of a public request, and held it until the timeout.
+var ErrUnanswered = errors.New("the connection was accepted, but no reply arrived in time")
 
 // PublicService answers one request on each connection of any node with the same genesis, whatever its key and
 // epoch. Such a connection stays within the rate, count and time limits of handshakes.
@@ -68,6 +72,9 @@ func (m *Mesh) RequestPublic(ctx context.Context, address string, request []byte
 	}
 	if err = writePublicFrame(connection, request); err == nil {
 		reply, err = readPublicFrame(connection, maxReplyBytes)
+	}
+	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return nil, errkind.Unavailablef("no node of this network answers at %s: %w", address, ErrUnanswered)
 	}
 	if err != nil {
 		return nil, errkind.Unavailablef("no node of this network answers at %s: %s", address, truncateError(err))
