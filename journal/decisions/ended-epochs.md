@@ -19,7 +19,7 @@ The premise is wrong. It need not answer: the operator can tell the two apart.
 Retired keys count against f until the end anchor has 9 confirmations. So evidence that the epoch had not ended at time T makes a quorum of that epoch trustworthy until about T plus 9 external block intervals, the protected period.
 `endscan.Gate` keeps one such time. It comes from:
 
-- a scan that has reached a block with that timestamp, near the tip of a synced peer;
+- a scan that has reached a block whose timestamp and whose parent's are no earlier, near the tip of a synced peer;
 - the record of such a scan, on a disk that is not a copy;
 - the operator's command;
 - a lease that the node obtained within the period, because honest validators grant none after the end. This lets a running node outlast any outage of the external chain. It is never written to disk.
@@ -31,7 +31,8 @@ The scan omits no block any more: it downloads what a snapshot skipped. Only the
 |---|---|
 | Longer timeouts | Any outage that exceeds them loses receipts. |
 | The tip of a peer that calls itself synced | A peer that lags or is cut off says the same. It remains only for chains that are mined on demand, where it needs every peer. |
-| The median time of 11 blocks, which one miner cannot move | It lags by 5 blocks, so about 12% of starts on a healthy chain would wait for a block. With the tip's timestamp that is 0.01%. Both are calculated from a Poisson process. |
+| The median time of 11 blocks, which one miner cannot move | It lags by 5 blocks, so about 12% of starts on a healthy chain would wait for a block. With the earlier of the last two timestamps that is 0.12%. Both are calculated from a Poisson process. |
+| The timestamp of the tip alone, as first built | One header that is dated 2 hours ahead opens the gate behind a lagging peer, as it [ended the pin's catch-up](../bugs/lending/future-header-ends-catch-up.md). Found in review. |
 | The validators' median clock | Retired keys would choose it. |
 | The devnet launcher runs the command | A validator that is restarted by hand would wait, and every devnet start would skip the scan. |
 | Timestamps on every private chain | Mock chains with fixed timestamps could never start a network. They are recognized by a pin that is dated over a day before the genesis file. |
@@ -47,8 +48,10 @@ Between processes, the store only advances along one history. A checkpoint may r
 
 - A node that starts while the external chain is stopped or unreachable, or while [no peer serves the missed blocks](../bugs/readiness/unserved-blocks-block-restart.md), answers only after one command. A rolling restart in such an outage needs it on every node. Blocks continue.
   So does a running node after both its validators and the external chain were away for the whole period.
-- On `regtest` outside a devnet the period is 18 s, so a chain that is mined by hand needs a block or the command after each start.
+- On `regtest` outside a devnet the period is 18 s, so a chain that is mined by hand needs two blocks or the command after each start.
 - After a snapshot, the first answer waits for the download of every skipped external block: for an empty disk, all since the genesis pin. With only pruned external peers it needs the command.
+  For 20,000 full blocks of 1.5 MB that is 30 GB, or at least 4 minutes at 1 Gbit/s (calculated, not run). A node that retains pinned bodies downloads them again in its backfill:
+  the scan has its own connection, and keeps no body.
 - A silent node delays the receipts of a new `MultiClient`, and so a `lend` command, by up to 2 s. Each idle node gets a status request every 5 s.
 - Reading a receipt of an ended epoch takes up to two more requests.
 

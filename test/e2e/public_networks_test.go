@@ -57,6 +57,7 @@ func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.SigNetParams)
 	chain.mineBlock()
+	chain.mineBlock() // A node answers once two blocks are recent.
 	o := initializeOperatorOn(t, bitcoin.Signet, "alice", chain.peer.Address())
 	require.Regexp(t, "^tb1q", o.anchorAddress)
 	runProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/external/observer"
@@ -32,6 +33,12 @@ func TestNoTimeoutPermitsAnAnswer(t *testing.T) {
 		"stopped chain": func(h *harness) {
 			time.Sleep(h.gate.period)
 			h.receiveChain(h.chain.GetTipNode())
+		},
+		"lagging peer whose tip is dated ahead": func(h *harness) {
+			block := h.chain.External.MineCustomBlock(h.chain.Tip.Ancestor(30), func(block *wire.MsgBlock) { block.Header.Timestamp = time.Now().Add(time.Hour) })
+			nodes, err := h.Headers().AddHeaders([]wire.BlockHeader{block.Header})
+			require.NoError(h.t, err)
+			h.receiveChain(nodes[0])
 		},
 		"withheld bodies": func(h *harness) {
 			h.receiveChain(h.chain.GetTipNode())
@@ -65,7 +72,7 @@ func TestStartingNodeWaitsForAPeerThatCatchesUpAtAnyRate(t *testing.T) {
 		tip := h.chain.GetTipNode()
 		for height := h.gate.scanner.Scanned.Height; height <= tip.Height(); height++ {
 			h.receiveChain(tip.Ancestor(height))
-			require.Equal(t, uint32(tip.Height()-height) < h.network.External.SuperfinalDepth(), h.scanAndCheck() == nil, "at height %d of %d", height, tip.Height())
+			require.Equal(t, uint32(tip.Height()-height+1) < h.network.External.SuperfinalDepth(), h.scanAndCheck() == nil, "at height %d of %d", height, tip.Height())
 		}
 	})
 }
@@ -99,11 +106,11 @@ func TestOneCurrentPeerSufficesBesideFaultyOnes(t *testing.T) {
 func TestRecordPermitsARestartOnlyOnTheSameDiskAndIsNotRenewedByAnswers(t *testing.T) {
 	runWithClock(t, func(t *testing.T, h *harness) {
 		for range 3 {
-			time.Sleep(h.gate.period/3 - time.Millisecond)
+			time.Sleep(h.gate.period/3 - time.Second)
 			h.restartNode()
 			require.NoError(t, h.scanAndCheck())
 		}
-		time.Sleep(time.Second)
+		time.Sleep(2 * time.Second)
 		require.NoError(t, h.scanAndCheck(), "a node that has kept its lease continues")
 		h.restartNode()
 		h.requireLastingRefusal()

@@ -1,6 +1,7 @@
 package endscan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +21,8 @@ func getProtectedPeriod(network *protocol.Network) time.Duration {
 
 // findTipTime returns the latest time at which block is known to have been near the external tip, or the zero time.
 //
-// A peer that lags or is cut off cannot be told from a current one by its messages, so the evidence is the timestamp of block.
+// A peer that lags or is cut off cannot be told from a current one by its messages, so the evidence is a timestamp.
+// A miner can date a block 2 hours ahead, so it is the earlier one of block and its parent.
 // Timestamps say nothing on a chain that is mined on demand. There the evidence is the word of every configured peer.
 func findTipTime(network *protocol.Network, block, indexedTip *headertree.Node, peers []observer.PeerChain, now time.Time) time.Time {
 	isNear := func(tip *headertree.Node) bool {
@@ -36,10 +38,8 @@ func findTipTime(network *protocol.Network, block, indexedTip *headertree.Node, 
 	if !slices.ContainsFunc(peers, func(peer observer.PeerChain) bool { return agrees(peer) && peer.Tip.Contains(block) }) {
 		return time.Time{}
 	}
-	if timestamp := block.Header().Timestamp; timestamp.Before(now) {
-		return timestamp
-	}
-	return now
+	parent := cmp.Or(block.Parent(), block)
+	return slices.MinFunc([]time.Time{now, block.Header().Timestamp, parent.Header().Timestamp}, time.Time.Compare)
 }
 
 // isMinedOnDemand reports whether the chain of block is a private one that serves a devnet, or has timestamps unrelated to the clock.

@@ -97,11 +97,6 @@ type Status struct {
 type PeerChain struct {
 	// Tip excludes the blocks that are known to be invalid. It is the genesis block before the first announcement.
 	Tip *headertree.Node
-	// ConnectedBlock is the highest indexed block on the chain of Tip, also if the observer's tip is on another branch.
-	ConnectedBlock *headertree.Node
-	// DownloadedHeight is that of a stored body on the chain of Tip whose successor is missing, or else of its fork with
-	// the tip of the observer. A branch that needs a rebuild of the index is downloaded before any of its blocks is connected.
-	DownloadedHeight bitcoin.Height
 	// IsComplete means that the peer is connected, has sent all its headers, and is not known to be syncing.
 	IsComplete bool
 }
@@ -244,10 +239,7 @@ func (o *Observer) listPeerChains() []PeerChain {
 	for index, peer := range o.scheduler.peers {
 		hasAllHeaders := peer.lastHeader != nil && peer.lastHeader.Height() > 0 && !peer.hasMoreHeaders
 		tip := o.scheduler.findValidPrefix(cmp.Or(peer.lastHeader, peer.previousLastHeader, o.Headers().Genesis()))
-		chains[index] = PeerChain{
-			Tip: tip, ConnectedBlock: o.scheduler.index.FindConnectedAncestor(tip), DownloadedHeight: o.scheduler.findDownloadedHeight(tip),
-			IsComplete: hasAllHeaders && o.peers.CheckSynced(sourceID(index), peer.lastHeader) == nil,
-		}
+		chains[index] = PeerChain{Tip: tip, IsComplete: hasAllHeaders && o.peers.CheckSynced(sourceID(index), peer.lastHeader) == nil}
 	}
 	return chains
 }

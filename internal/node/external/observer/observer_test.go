@@ -222,7 +222,6 @@ func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	peer.SetBodyReply(invalid, nil)
 	peer.SetTip(last)
 	h.waitUntil("the chain is announced", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == last.Ref.Height })
-	require.Equal(t, h.base.Ref, h.GetStatus().PeerChains[0].ConnectedBlock.Ref())
 	peer.SetBodyReply(invalid, invalid.MsgBlock)
 	h.failRequest(request{0, invalid.Ref.Hash})
 	h.waitUntil("the invalid chain is excluded", func() bool { return h.GetStatus().PeerChains[0].Tip.Height() == h.base.Ref.Height })
@@ -235,18 +234,5 @@ func TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen(t *testing.T) {
 	h.stopObserver()
 	h.startObserver()
 	require.Equal(t, last.Ref.Height, h.GetStatus().HeaderHeight)
-	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis(), ConnectedBlock: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
-}
-
-func TestPeerChainShowsTheDownloadBeforeARebuild(t *testing.T) {
-	h := newHarness(t, 1)
-	h.startObserver()
-	h.executePastUndoData()
-	tip, servedHeight := h.chain.MineEmptyBlocks(h.base, 610), h.base.Ref.Height+300
-	for height := servedHeight + 1; height <= tip.Ref.Height; height++ {
-		h.fakePeers[0].SetBodyReply(tip.Ancestor(height), nil)
-	}
-	h.fakePeers[0].SetTip(tip)
-	h.waitUntil("the served bodies are stored", func() bool { return h.GetStatus().PeerChains[0].DownloadedHeight == servedHeight })
-	require.Zero(t, h.GetStatus().PeerChains[0].ConnectedBlock.Height())
+	require.Equal(t, []PeerChain{{Tip: h.Headers().Genesis()}}, h.GetStatus().PeerChains)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
@@ -200,12 +199,4 @@ func (s *scheduler) planIndexBatch() []indexTask {
 		}
 	}
 	return nil
-}
-
-// findDownloadedHeight returns PeerChain.DownloadedHeight for target. Bodies are requested lowest first.
-func (s *scheduler) findDownloadedHeight(target *headertree.Node) bitcoin.Height {
-	forkHeight := headertree.FindFork(s.tip, target).Height()
-	return forkHeight + bitcoin.Height(sort.Search(int(target.Height()-forkHeight), func(index int) bool {
-		return s.lacksBody(target.Ancestor(forkHeight + 1 + bitcoin.Height(index)))
-	}))
 }
