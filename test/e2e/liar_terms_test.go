@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"flag"
 	"fmt"
 	"regexp"
 	"slices"
@@ -24,14 +23,14 @@ import (
 )
 
 const (
+	// lieTestExtraTimeout quadruples the margins of the timeouts. A stall of the machine then ends no term, so each
+	// lie is judged by a single term. test/consensus and the scenarios run the lies on the default timeouts.
+	lieTestExtraTimeout = 1200 * time.Millisecond
 	// keptTermDuration exceeds the time in which a missed deadline ends a term.
-	keptTermDuration = 3 * time.Second
+	keptTermDuration = 3*time.Second + lieTestExtraTimeout
 	// caseDuration is an estimate, with which the lists of cases start before shorter tests.
 	caseDuration = 15 * time.Second
 )
-
-// maxFailedTermCount exceeds 1 by default, because on a busy machine a timeout can end any term.
-var maxFailedTermCount = flag.Int("max-failed-terms", 5, "number of terms with an unexpected outcome at which the check of a lie fails")
 
 var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
 
@@ -75,7 +74,8 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"withheld_shards", checkReceiptsInLiarTerm, ""},
 		},
 		"voters and entry validators": {
-			{"twins", expectTermEnd(consensus.CauseInvalid), "signed conflicting votes"},
+			// A twin resigns once it sees a notarization of the other, which can precede every voter's proof.
+			{"twins", expectTermEnd(consensus.CauseInvalid, consensus.CauseResigned), "signed conflicting votes"},
 			{"silent_collector", checkHonestLeaderKeepsItsTerm, ""},
 			{"selective_collector", checkHonestLeaderKeepsItsTerm, ""},
 			{"withheld_batches,false_complaints", checkWithheldBatchesAreExecuted, ""},
@@ -87,7 +87,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			corepool.RunInParallel(t, coresPerNetwork, time.Duration(len(cases))*caseDuration)
-			network := startHonestNetwork(t)
+			network := startNetworkWithExtraTimeout(t, lieTestExtraTimeout)
 			for index, next := range cases {
 				if index > 0 {
 					network.restartValidators()
@@ -102,7 +102,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 
 // restartValidators resets the timeouts, which failed terms have doubled.
 func (n *lyingNetwork) restartValidators() {
-	require.NoError(n.t, n.stop(syscall.SIGTERM))
+	n.stopValidators()
 	n.startValidators(n.t, string(n.directory))
 }
 
@@ -178,73 +178,37 @@ func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
 	return causes
 }
 
-// checkMostTerms calls checkTerm until it has returned true margin times more often than false. A fault that shows in 4 of 5 terms
-// passes in 25% of the runs with a margin of 1, and in 6% with 2, against 20% with a single term.
-func (n *lyingNetwork) checkMostTerms(description string, margin int, checkTerm func() bool) {
-	for passedCount, failedCount := 0, 0; passedCount < failedCount+margin; {
-		if checkTerm() {
-			passedCount++
-		} else {
-			failedCount++
-		}
-		require.LessOrEqual(n.t, failedCount, margin*(*maxFailedTermCount-1), "lies %v: only %d of %d terms %s", n.lies, passedCount, passedCount+failedCount, description)
-	}
-}
-
-// restartLiar also restarts the honest validators. The new process starts with the first variant of its lie again, which the expected log line belongs to.
-func (n *lyingNetwork) restartLiar() {
-	earlierLogs := n.earlierLogs
-	n.stopLiar()
-	n.restartValidators()
-	n.startLiar(n.findSuccessor(), strings.Join(n.lies, ","))
-	n.earlierLogs = earlierLogs
-}
-
 func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 	return func(n *lyingNetwork) {
-		hasLed := false
-		n.checkMostTerms("ended with the expected cause", 1, func() bool {
-			if hasLed {
-				n.restartLiar()
-			}
-			hasLed = true
-			term := n.pauseLeadersUntilLiarLeads()
-			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
-			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
-		})
+		term := n.pauseLeadersUntilLiarLeads()
+		n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
+		causes := n.listEndCauses(term)
+		require.True(n.t, slices.ContainsFunc(causes, func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) }),
+			"lies %v: term %d ended with the causes %v, expected one of %v", n.lies, term, causes, expectedCauses)
 	}
+}
+
+// requireTermContinues returns the shortest latency in keptTermDuration, during which term must not end.
+func (n *lyingNetwork) requireTermContinues(term uint64) time.Duration {
+	shortestLatency := n.transferForTerm()
+	require.Equal(n.t, term, n.getStatus().Term, "lies %v: term %d ended with the causes %v", n.lies, term, n.listEndCauses(term))
+	return shortestLatency
 }
 
 func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkMostTerms("continued", 1, func() bool {
-		term := n.pauseLeadersUntilLiarLeads()
-		shortestLatency := n.transferForTerm()
-		if n.getStatus().Term != term {
-			n.listEndCauses(term)
-			return false
-		}
-		require.Greater(n.t, shortestLatency, leadership.InclusionDeadline/2)
-		return true
-	})
+	require.Greater(n.t, n.requireTermContinues(n.pauseLeadersUntilLiarLeads()), leadership.InclusionDeadline/2)
 }
 
 // checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
 func checkReceiptsInLiarTerm(n *lyingNetwork) {
-	n.checkMostTerms("had a lie", 1, func() bool {
-		term := n.pauseLeadersUntilLiarLeads()
-		n.transferForTerm()
-		n.listEndCauses(term)
-		return n.hasTold(n.lies[0])
-	})
+	term := n.pauseLeadersUntilLiarLeads()
+	n.transferForTerm()
+	require.True(n.t, n.hasTold(n.lies[0]), "%s was not told in term %d, which has the end causes %v", n.lies[0], term, n.listEndCauses(term))
 }
 
 func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
-	n.checkMostTerms("continued", 2, func() bool {
-		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
-		n.transferForTerm()
-		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)
-		return n.getStatus().Term == start.Term
-	})
+	start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
+	n.requireTermContinues(start.Term)
 }
 
 // checkWithheldBatchesAreExecuted also requires that the voters relay the liar's transactions to the leader.
