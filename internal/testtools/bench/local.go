@@ -113,8 +113,11 @@ func (h *host) addLocalValidators(cores corePartition) (err error) {
 			return err
 		}
 		validator.Cores = cores.all[index*h.CoresPerValidator:][:h.CoresPerValidator]
+		if err := validator.LimitCores(h.scenario.GetCoreShare(index)); err != nil {
+			return err
+		}
 		// Each idle processor spins, and each has collector and pool workers.
-		if h.scenario.ValidatorCount > runtime.NumCPU() {
+		if h.scenario.ValidatorCount > runtime.NumCPU() && len(validator.Cores) != 1 {
 			validator.Spec.Environment = append(validator.Spec.Environment, "GOMAXPROCS=2")
 		}
 	}

@@ -149,6 +149,9 @@ func (r *roleHost) runValidator(ctx context.Context) error {
 		return err
 	}
 	validator.Config.RPC.AllowedHosts = []string{r.role.Address.Host}
+	if err := validator.LimitCores(r.scenario.GetCoreShare(validator.Index)); err != nil {
+		return err
+	}
 	if r.DurableDirectory != "" {
 		if validator.Config.DataDirectory, err = filepath.Abs(filepath.Join(r.DurableDirectory, "pinbench-"+r.RunName)); err != nil {
 			return err

@@ -76,6 +76,8 @@ type Result struct {
 	UnreadyPolls []Sample[int]
 	// LeaderChanges has the size of each rise of the highest term that an honest node reported.
 	LeaderChanges []Sample[int]
+	// HonestLeaderReplacements has an element for each term that ended unplanned while its leader had no fault.
+	HonestLeaderReplacements []Sample[int]
 }
 
 // verdictTable accumulates the verdicts.

@@ -55,6 +55,7 @@ func (t *timeline) checkLiveness() *Result {
 	return &Result{
 		Blocks: t.listBlockMetrics(), PinDelays: t.checkPinDelays(), PinRecoveries: t.checkPinRecoveries(),
 		SuperfinalDistances: t.listSuperfinalDistances(), UnreadyPolls: t.listUnreadyPolls(), LeaderChanges: t.listLeaderChanges(),
+		HonestLeaderReplacements: t.listHonestLeaderReplacements(),
 	}
 }
 
@@ -127,18 +128,6 @@ func (t *timeline) listSuperfinalDistances() (samples []Sample[int]) {
 			distance := int(t.getStateAt(superfinalAt).tip.Height) - int(t.getStateAt(finalizedAt).tip.Height)
 			samples = append(samples, Sample[int]{finalizedAt.ToTime(), distance})
 		}
-	}
-	return samples
-}
-
-func (t *timeline) listLeaderChanges() (samples []Sample[int]) {
-	termByEpoch := make(map[uint32]uint64)
-	for _, status := range t.statuses {
-		term := termByEpoch[status.Epoch]
-		if status.Term > term && status.Time > t.period.start {
-			samples = append(samples, Sample[int]{status.Time.ToTime(), int(status.Term - term)})
-		}
-		termByEpoch[status.Epoch] = max(term, status.Term)
 	}
 	return samples
 }

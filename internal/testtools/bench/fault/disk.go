@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
@@ -85,8 +84,9 @@ func (*oldDisk) applyToProcess(ctx context.Context, run *faultRun, validator *su
 
 func (r *faultRun) createBackup(ctx context.Context, validator *supervisor.Validator) (err error) {
 	defer r.writeRecord(record.EffectUnreachable, record.Now(), validator.Index)
-	r.suspendValidator(ctx, validator)
-	defer validator.Process().Signal(syscall.SIGCONT)
+	resume := validator.Suspend()
+	defer resume()
+	r.waitUntilUnreachable(ctx, validator)
 	for _, directory := range validator.ListStoreDirectories() {
 		err = errors.Join(err, os.CopyFS(directory+backupSuffix, os.DirFS(directory)))
 	}

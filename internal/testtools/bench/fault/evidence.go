@@ -20,10 +20,12 @@ const (
 	skewedCount       = "skewed_count"
 	liarCount         = "liar_count"
 	leaderCount       = "leader_count"
+	handoverCount     = "handover_count"
 	lostByteCount     = "lost_byte_count"
 	stalledCount      = "stalled_count"
 	slowedCount       = "slowed_count"
 	delayedSyncCount  = "delayed_sync_count"
+	suspendedMs       = "suspended_ms"
 	impairedByteCount = "impaired_byte_count"
 	switchedCount     = "switched_count"
 	newKeyCount       = "new_key_count"
@@ -77,7 +79,7 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
-	switchedCount, newKeyCount, leaderCount, sentCount, acceptedCount, refusedCount, executedCount, slowedCount, delayedSyncCount,
+	switchedCount, newKeyCount, leaderCount, handoverCount, sentCount, acceptedCount, refusedCount, executedCount, slowedCount, delayedSyncCount, suspendedMs,
 }
 
 func (e Evidence) checkNames() error {

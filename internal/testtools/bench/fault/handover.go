@@ -110,6 +110,7 @@ func (r *faultRun) passLeadership(ctx context.Context) error {
 			return nil
 		})
 	}
+	r.countIf(handoverCount, hasLed)
 	return err
 }
 

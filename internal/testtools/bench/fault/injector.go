@@ -152,8 +152,8 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 			r.writeRecord(rule.effect, start, rule.faultyValidators...)
 			r.forEachValidator(func(index int) error { return r.observeRecovery(ctx, index) })
 		}
-	case *slowDisk:
-		r.forEachValidator(func(index int) error { return action.delaySyncs(ctx, r, index) })
+	case slowdownAction:
+		r.forEachValidator(func(index int) error { return r.runSlowdown(ctx, action, index) })
 	case *manual:
 		if isCoordinator {
 			r.forEachValidator(func(index int) error {

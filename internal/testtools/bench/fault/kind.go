@@ -19,7 +19,7 @@ import (
 )
 
 // action holds the keys that are particular to a kind. It is a processAction, a linkAction, a
-// coordinatorAction, a *networkChange, a *slowDisk or a *manual.
+// coordinatorAction, a *networkChange, a slowdownAction or a *manual.
 type action interface {
 	// prepareFault validates the keys, and adds the evidence that fault requires.
 	prepareFault(s *scenario.Scenario, fault *Fault) error
@@ -61,6 +61,7 @@ var kinds = map[string]kind{
 	"old_disk":           {newAction: func() action { return &oldDisk{} }},
 	"full_disk":          {newAction: func() action { return &fullDisk{} }, effect: record.EffectUnavailable},
 	"slow_disk":          {newAction: func() action { return &slowDisk{} }},
+	"slow_cpu":           {newAction: func() action { return &slowCPU{} }},
 	"rejoin":             {newAction: func() action { return &rejoin{} }},
 
 	"network_change": {newAction: func() action { return &networkChange{} }, resource: "the validator set"},

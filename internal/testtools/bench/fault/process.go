@@ -3,7 +3,6 @@ package fault
 import (
 	"cmp"
 	"context"
-	"syscall"
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -24,10 +23,9 @@ func (r *faultRun) isReachable(ctx context.Context, validator *supervisor.Valida
 	return err == nil
 }
 
-// suspendValidator sends SIGSTOP, which takes effect only once the receiving thread is scheduled. It
+// waitUntilUnreachable follows a suspension, which takes effect only once the receiving thread is scheduled. It
 // reports whether validator stopped answering before the end of the fault.
-func (r *faultRun) suspendValidator(ctx context.Context, validator *supervisor.Validator) bool {
-	validator.Process().Signal(syscall.SIGSTOP)
+func (r *faultRun) waitUntilUnreachable(ctx context.Context, validator *supervisor.Validator) bool {
 	for r.clock.GetOffset() < r.getEnd() && concurrency.Sleep(ctx, pollInterval) {
 		if !r.isReachable(ctx, validator) {
 			return true
@@ -90,8 +88,9 @@ func (*kill) applyToProcess(ctx context.Context, run *faultRun, validator *super
 type pause struct{ kill }
 
 func (*pause) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
-	defer validator.Process().Signal(syscall.SIGCONT)
-	run.countIf(unreachableCount, run.suspendValidator(ctx, validator))
+	resume := validator.Suspend()
+	defer resume()
+	run.countIf(unreachableCount, run.waitUntilUnreachable(ctx, validator))
 	return cmp.Or(run.waitForEnd(ctx), validator.CheckRunning())
 }
 

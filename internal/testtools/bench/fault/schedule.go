@@ -194,22 +194,24 @@ func (s *Schedule) listExclusiveResources(fault *Fault) (resources []string) {
 	}
 	_, isProcessAction := fault.action.(processAction)
 	change, isChange := fault.action.(*networkChange)
+	slowed, isSlowdown := fault.action.(slowdownAction)
 	for index := range s.scenario.CountNodes() {
 		if isChange && change.Kill || isProcessAction && (slices.Contains(fault.validators, index) || fault.LeaderCount > 0 && index < s.scenario.ValidatorCount) {
 			resources = append(resources, layout.ValidatorName(index))
 		}
-		if fault.isSlowDisk() && slices.Contains(fault.validators, index) {
-			resources = append(resources, formatDiskResource(index))
+		if isSlowdown && slices.Contains(fault.validators, index) {
+			resources = append(resources, slowed.formatResource(index))
 		}
 	}
 	return resources
 }
 
-// listUnaffected returns the validators that no fault affects at offset. A validator with a slow disk must work like any other.
+// listUnaffected returns the validators that no fault affects at offset. A slow validator must work like any other.
 func (s *Schedule) listUnaffected(offset time.Duration) (indexes []int) {
 	for _, index := range s.listMembersAt(offset) {
 		if !slices.ContainsFunc(s.faults, func(fault *Fault) bool {
-			return !fault.isSlowDisk() && fault.At.Duration <= offset && offset <= fault.getEnd() && slices.Contains(fault.listValidators(), index)
+			_, isSlowdown := fault.action.(slowdownAction)
+			return !isSlowdown && fault.At.Duration <= offset && offset <= fault.getEnd() && slices.Contains(fault.listValidators(), index)
 		}) {
 			indexes = append(indexes, index)
 		}

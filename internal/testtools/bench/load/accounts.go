@@ -6,10 +6,44 @@ import (
 	"slices"
 )
 
+func (p *Plan) countReservedAccounts() int { return p.dataset.HealthyCount - p.sharedBorrowerCount }
+
+func (p *Plan) isReserved(account int) bool {
+	return account >= p.sharedBorrowerCount && account < p.dataset.HealthyCount
+}
+
+func (p *Plan) drawSharedAccount(stage *stage, random *rand.Rand) int {
+	rank := stage.accounts.selectIndex(random.Float64())
+	if rank < p.sharedBorrowerCount {
+		return rank
+	}
+	return rank + p.countReservedAccounts()
+}
+
+func (p *Plan) drawSender(a arrival, random *rand.Rand) int {
+	stage := a.stage
+	if stage.stream.keyCount > 0 {
+		return stage.stream.firstAccount + stage.ownAccounts.selectIndex(random.Float64())
+	}
+	switch a.operation {
+	case SetPrice:
+		return p.dataset.OperatorIndex()
+	case Release:
+		return p.releasable[a.serial%len(p.releasable)].AccountIndex
+	case Borrow, Repay, Liquidate:
+		if count := stage.Operations.HotLiquidatorCount; count > 0 && a.operation == Liquidate {
+			return p.sharedBorrowerCount - 1 - random.IntN(count)
+		}
+		return stage.borrowers.selectIndex(random.Float64())
+	default:
+		return p.drawSharedAccount(stage, random)
+	}
+}
+
 // getCohort spaces each cohort evenly over the accounts, so that a small one has none of the hottest.
 func (p *Plan) getCohort(a arrival) Cohort {
 	_, position := math.Modf(float64(a.sender+1) * math.Phi)
-	switch end := p.dataset.HealthyCount; {
+	switch end := p.sharedBorrowerCount; {
 	case a.sender >= end-a.stage.Operations.HotLiquidatorCount && a.sender < end:
 		return Liquidator
 	case position < a.stage.Fees.PriorityShare:
@@ -21,9 +55,13 @@ func (p *Plan) getCohort(a arrival) Cohort {
 }
 
 // locateAccount returns the region of account, and a uniform value that selects its home node there.
+// Reserved accounts take the regions in turn, so that a few busy keys load the generators evenly.
 func (p *Plan) locateAccount(account int) (regionIndex int, uniform float64) {
 	random := rand.New(rand.NewPCG(p.seed, uint64(account)))
 	uniform = random.Float64()
+	if p.isReserved(account) {
+		return account % len(p.regionWeights), uniform
+	}
 	return p.regionWeights.selectIndex(random.Float64()), uniform
 }
 
@@ -42,6 +80,9 @@ func (p *Plan) selectGenerator(account, generatorCount int) int {
 		return account % generatorCount
 	}
 	regionIndex, _ := p.locateAccount(account)
+	if p.isReserved(account) {
+		account /= regionCount // The remainder has selected the region.
+	}
 	return regionIndex + regionCount*(account%((generatorCount-1-regionIndex)/regionCount+1))
 }
 

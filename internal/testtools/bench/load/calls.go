@@ -105,7 +105,7 @@ func (r *request) buildCall() call {
 		price := float64(data.GetParameters().Price.Int64()) * r.stage.Operations.PriceFactor * r.drawFactor(priceJitter)
 		return callLend(lendBinding.PackSetPrice(big.NewInt(int64(price))), 0)
 	default:
-		recipient := data.Addresses[r.stage.accounts.selectIndex(r.random.Float64())]
+		recipient := data.Addresses[r.plan.drawSharedAccount(r.stage, r.random)]
 		return call{data.Deployment.Token, tokenBinding.PackTransfer(recipient, amount), baseGas}
 	}
 }

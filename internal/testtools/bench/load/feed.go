@@ -72,10 +72,10 @@ type feedProducer struct {
 // to feed, until ctx ends.
 func (p *Plan) ProduceFeed(ctx context.Context, clock Clock, simulator *powsim.Controller, feed *Feed) error {
 	producer := &feedProducer{
-		plan: p, simulator: simulator, feed: feed, random: rand.New(rand.NewPCG(p.seed, feedStream)),
+		plan: p, simulator: simulator, feed: feed, random: rand.New(rand.NewPCG(p.seed, feedSequence)),
 		isPublished: make(map[chainhash.Hash]bool), unminedDeposits: make(map[wire.OutPoint]dataset.Deposit),
 	}
-	for offset := p.stages[0].From; clock.WaitUntil(ctx, offset); offset += FeedInterval {
+	for offset := p.getStart(); clock.WaitUntil(ctx, offset); offset += FeedInterval {
 		err := producer.payDeposits(ctx, offset)
 		if err == nil {
 			err = producer.publishBlocks(ctx)
@@ -88,9 +88,12 @@ func (p *Plan) ProduceFeed(ctx context.Context, clock Clock, simulator *powsim.C
 }
 
 func (p *feedProducer) payDeposits(ctx context.Context, offset time.Duration) error {
-	data, stage := p.plan.dataset, p.plan.findStage(offset)
-	claimRate := stage.GetRate(offset) * stage.operations.getProbability(int(Claim))
-	p.dueCount += claimRate * stage.Operations.LiveClaimShare * FeedInterval.Seconds()
+	data := p.plan.dataset
+	for _, stream := range p.plan.streams {
+		stage := stream.findStage(offset)
+		claimRate := stage.GetRate(offset) * stage.operations.getProbability(int(Claim))
+		p.dueCount += claimRate * stage.Operations.LiveClaimShare * FeedInterval.Seconds()
+	}
 	var due []dataset.Deposit
 	for ; p.paidCount < int(p.dueCount); p.paidCount++ {
 		due = append(due, data.NewDeposit(len(data.Claimable)+p.paidCount, p.random))

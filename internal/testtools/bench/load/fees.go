@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
 // maxFeeCap, in wei, is a billion times the lowest base fee. An account's balance covers it for
@@ -43,7 +44,11 @@ func FetchSuggestion(ctx context.Context, node *client.Client) (suggestion Sugge
 
 // ComputeFees multiplies the suggested tip by tipFactor. capFactor is scenario.Fees.CapFactor.
 func (s Suggestion) ComputeFees(tipFactor, capFactor float64) Fees {
-	tip, feeCap := min(s.Tip*tipFactor, maxFeeCap), float64(maxFeeCap)
+	return s.addCap(s.Tip*tipFactor, capFactor)
+}
+
+func (s Suggestion) addCap(tip, capFactor float64) Fees {
+	tip, feeCap := min(tip, maxFeeCap), float64(maxFeeCap)
 	if capFactor > 0 {
 		feeCap = min(feeCap, s.GasPrice*capFactor+tip)
 	}
@@ -65,11 +70,20 @@ func (f Fees) outbid(previous *types.Transaction) (replacement Fees, isHigher bo
 	return replacement, isHigher
 }
 
+// selectTip returns the tip of a under suggestion, apart from its bid.
+func (p *Plan) selectTip(a arrival, suggestion *Suggestion) float64 {
+	fees, tip := a.stage.Fees, suggestion.Tip
+	if fees.Policy == scenario.FixedFees {
+		tip = fees.TipGwei * params.GWei
+	}
+	if cohort := p.getCohort(a); cohort == Priority || cohort == Liquidator {
+		tip *= fees.PriorityFactor
+	}
+	return tip
+}
+
 // selectFees returns what the sender of a offers now.
 func (g *generator) selectFees(a arrival) Fees {
-	tipFactor := 1.0
-	if cohort := g.Plan.getCohort(a); cohort == Priority || cohort == Liquidator {
-		tipFactor = a.stage.Fees.PriorityFactor
-	}
-	return g.suggestion.Load().ComputeFees(tipFactor, a.stage.Fees.CapFactor)
+	suggestion := g.suggestion.Load()
+	return suggestion.addCap(max(a.bid, g.Plan.selectTip(a, suggestion)), a.stage.Fees.CapFactor)
 }

@@ -1,9 +1,10 @@
 // Package load generates a scenario's open-loop traffic, and measures each request.
 //
-// Arrival times, operations and senders depend only on the seed. The generators of a run compute
-// the same schedule, and each sends for its own share of the accounts, so nonces need no
-// coordination. A transaction is signed once, and sent until it has a receipt, the run ends, or it
-// gives its nonce back. So a refusal never leaves a nonce gap.
+// The traffic consists of independent streams, whose arrival times, operations and senders depend only
+// on the seed. The generators of a run compute the same schedule, and each sends for its own share of the
+// accounts, so nonces need no coordination. A transaction is signed once, and sent until it has a receipt,
+// the run ends, or it gives its nonce back. So a refusal leaves no nonce gap, except in a stream with
+// scenario.Clients.DropRefused, where the sender's next transaction fills it.
 package load
 
 import (
@@ -30,7 +31,7 @@ import (
 )
 
 const (
-	// maxPendingRequests bounds the transactions, and the reads, that one generator waits for.
+	// maxPendingRequests bounds the transactions, and the reads, of one stream that one generator waits for.
 	maxPendingRequests = 65536
 	// minConnectionCount spreads the decoding of replies, which is sequential on one connection.
 	minConnectionCount = 16
@@ -71,10 +72,10 @@ type generator struct {
 	// buildSlots parks the requests that wait for a core. As runnable goroutines, thousands of them
 	// would delay the rest of the process, such as its monitor, by seconds.
 	buildSlots chan struct{}
-	// readNodes has its own connections, so that reads delay no submission. It is nil if the plan has no reads.
-	nodes, readNodes *client.MultiClient
-	stockClients     []*client.Client
-	regions          []regionHealth
+	// streamClients has an element for each stream.
+	streamClients []streamClients
+	stockClients  []*client.Client
+	regions       []regionHealth
 	// certifiedHeight and suggestion are those of the last polled node.
 	suggestion      atomic.Pointer[Suggestion]
 	certifiedHeight atomic.Uint64
@@ -86,33 +87,60 @@ type generator struct {
 	sampleChunks [][]Sample
 }
 
+// streamClients holds the connections of one stream, so that its requests queue behind those of no other.
+type streamClients struct {
+	// readNodes has its own connections, so that reads delay no submission. It is nil if the stream has no reads.
+	nodes, readNodes *client.MultiClient
+}
+
+// connectStreams must be followed by closeClients, also after an error.
+func (g *generator) connectStreams() (err error) {
+	connectionCount := (minConnectionCount-1)/len(g.URLs) + 1
+	g.streamClients = make([]streamClients, len(g.Plan.streams))
+	for index, stream := range g.Plan.streams {
+		clients := &g.streamClients[index]
+		clients.nodes, err = client.NewMultiClient(g.URLs, g.Verifier, connectionCount)
+		if err == nil && stream.hasReads() {
+			clients.readNodes, err = client.NewMultiClient(g.URLs, g.Verifier, connectionCount)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *generator) closeClients() {
+	for _, clients := range g.streamClients {
+		for _, nodes := range []*client.MultiClient{clients.nodes, clients.readNodes} {
+			if nodes != nil {
+				nodes.Close()
+			}
+		}
+	}
+}
+
+func (g *generator) getClients(a arrival) streamClients { return g.streamClients[a.stage.stream.index] }
+
 // Run sends the requests of one generator. It returns once all are complete, config.Drain has
 // passed, or ctx ends.
 func Run(ctx context.Context, config Config) (Result, error) {
-	connectionCount := (minConnectionCount-1)/len(config.URLs) + 1
 	transport := &http.Transport{MaxIdleConnsPerHost: maxPendingRequests}
 	defer transport.CloseIdleConnections()
 	stockClients, err := newStockClients(ctx, config.URLs, transport, config.Verifier)
 	if err != nil {
 		return Result{}, err
 	}
-	nodes, err := client.NewMultiClient(config.URLs, config.Verifier, connectionCount)
-	if err != nil {
-		return Result{}, err
-	}
-	g := &generator{Config: config, nodes: nodes, stockClients: stockClients, result: Result{ErrorCounts: make(map[string]int)}}
+	g := &generator{Config: config, stockClients: stockClients, result: Result{ErrorCounts: make(map[string]int)}}
 	g.buildSlots = make(chan struct{}, process.CountCores())
-	if g.Plan.hasReads() {
-		if g.readNodes, err = client.NewMultiClient(config.URLs, config.Verifier, connectionCount); err != nil {
-			nodes.Close()
-			return Result{}, err
-		}
-		defer g.readNodes.Close()
+	if err := g.connectStreams(); err != nil {
+		g.closeClients()
+		return Result{}, err
 	}
 	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
 	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
-	end := g.Plan.stages[len(g.Plan.stages)-1].To + g.Drain
-	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(end))
+	g.nonces.gaps = make(map[int][]uint64)
+	runContext, cancel := context.WithDeadline(ctx, g.Clock.Start.Add(g.Plan.getEnd()+g.Drain))
 	var background sync.WaitGroup
 	g.suggestion.Store(&IdleSuggestion)
 	g.regions = make([]regionHealth, len(g.Plan.regionWeights))
@@ -121,13 +149,13 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		background.Go(func() { g.pollRegion(runContext, index) })
 	}
 
-	var streams errgroup.Group
-	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
-	streams.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listReads) })
-	err = streams.Wait()
+	var dispatchers errgroup.Group
+	dispatchers.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listTransactions) })
+	dispatchers.Go(func() error { return g.dispatchRequests(runContext, g.Plan.listReads) })
+	err = dispatchers.Wait()
 	cancel()
 	background.Wait()
-	nodes.Close()
+	g.closeClients()
 	g.result.Samples = slices.Concat(append(g.sampleChunks, g.result.Samples)...)
 	return g.result, cmp.Or(ctx.Err(), err)
 }
@@ -138,23 +166,32 @@ func (g *generator) isOwnAccount(index int) bool {
 
 // dispatchRequests starts each of its own arrivals on time, however many are pending, and waits for them.
 func (g *generator) dispatchRequests(ctx context.Context, arrivals iter.Seq[arrival]) error {
-	var pending errgroup.Group
-	pending.SetLimit(maxPendingRequests)
+	pending := make([]errgroup.Group, len(g.Plan.streams))
+	for index := range pending {
+		pending[index].SetLimit(maxPendingRequests)
+	}
+	var bids auction
 	for next := range arrivals {
-		if !g.isOwnAccount(next.sender) {
+		isOwn := g.isOwnAccount(next.sender)
+		isRunning := isOwn && g.Clock.WaitUntil(ctx, next.offset)
+		next.bid = bids.recordArrival(next, g.Plan.selectTip(next, g.suggestion.Load()))
+		if !isOwn {
 			continue
 		}
-		isRunning := g.Clock.WaitUntil(ctx, next.offset)
 		if errors.Is(ctx.Err(), context.Canceled) {
 			break
 		}
-		if !isRunning || !g.startRequest(ctx, next, &pending) {
+		if !isRunning || !g.startRequest(ctx, next, &pending[next.stage.stream.index]) {
 			sample := g.newSample(next)
 			sample.Outcome, sample.SentAt = Unsent, g.Clock.GetOffset()
 			g.addSample(sample)
 		}
 	}
-	return pending.Wait()
+	var firstErr error
+	for index := range pending {
+		firstErr = cmp.Or(firstErr, pending[index].Wait())
+	}
+	return firstErr
 }
 
 // startRequest assigns nonces in the order of arrival. It returns false if pending is full.
@@ -165,7 +202,7 @@ func (g *generator) startRequest(ctx context.Context, next arrival, pending *err
 	nonce := g.nonces.takeNonce(next.sender)
 	isStarted := pending.TryGo(func() error { return g.runRequest(ctx, next, nonce) })
 	if !isStarted {
-		g.nonces.releaseNonce(next.sender, nonce)
+		g.nonces.releaseNonce(next.sender, nonce, true)
 	}
 	return isStarted
 }
@@ -193,7 +230,10 @@ func (g *generator) buildTransaction(r *request, nonce uint64) (*types.Transacti
 
 func (g *generator) newSample(a arrival) Sample {
 	regionIndex, _ := g.Plan.locateAccount(a.sender)
-	return Sample{Operation: a.operation, Cohort: g.Plan.getCohort(a), RegionIndex: uint8(regionIndex), ScheduledAt: a.offset}
+	return Sample{
+		Operation: a.operation, Cohort: g.Plan.getCohort(a), ScheduledAt: a.offset,
+		StreamIndex: uint8(a.stage.stream.index), GeneratorIndex: uint16(g.Index), RegionIndex: uint8(regionIndex),
+	}
 }
 
 func (g *generator) addSample(sample Sample) {
@@ -205,7 +245,7 @@ func (g *generator) addSample(sample Sample) {
 	g.result.Samples = append(g.result.Samples, sample)
 }
 
-// pollRegion polls the available entry nodes of a region. Polls overlap, so a paused node delays none.
+// pollRegion polls the main stream's available entry nodes in a region. Polls overlap, so a paused node delays none.
 func (g *generator) pollRegion(ctx context.Context, regionIndex int) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
@@ -213,9 +253,9 @@ func (g *generator) pollRegion(ctx context.Context, regionIndex int) {
 		polls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, regionTimeout)
 			defer cancel()
-			route := client.Route{NodeIndexes: g.Plan.findStage(g.Clock.GetOffset()).regionEntries[regionIndex]}
+			route := client.Route{NodeIndexes: g.Plan.streams[0].findStage(g.Clock.GetOffset()).regionEntries[regionIndex]}
 			// The next poll replaces one that fails.
-			_ = g.nodes.CallNode(ctx, route, func(_ int, node *client.Client) error { return g.pollNode(ctx, regionIndex, node) })
+			_ = g.streamClients[0].nodes.CallNode(ctx, route, func(_ int, node *client.Client) error { return g.pollNode(ctx, regionIndex, node) })
 		})
 	}
 }

@@ -126,7 +126,7 @@ func TestTransactionThatTheClientHoldsBackCountsAsRefused(t *testing.T) {
 func TestOnlyTheLastNonceCanBeReleased(t *testing.T) {
 	nonces := nonceTable{next: make(map[int]uint64)}
 	first, second := nonces.takeNonce(7), nonces.takeNonce(7)
-	require.False(t, nonces.releaseNonce(7, first))
-	require.True(t, nonces.releaseNonce(7, second))
+	require.False(t, nonces.releaseNonce(7, first, false))
+	require.True(t, nonces.releaseNonce(7, second, false))
 	require.Equal(t, second, nonces.takeNonce(7))
 }

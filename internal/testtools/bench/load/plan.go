@@ -3,9 +3,7 @@ package load
 import (
 	"cmp"
 	"fmt"
-	"iter"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,18 +16,13 @@ import (
 // of one transaction.
 const maxAuditQueries = 2800
 
-// The streams of random numbers that the scenario's seed determines.
-const (
-	transactionStream = iota + 1
-	readStream
-	feedStream
-)
-
 // Plan is the deterministic schedule of a scenario's requests. All generators of a run compute the same.
 type Plan struct {
 	seed    uint64
 	dataset *dataset.Dataset
-	stages  []*stage
+	streams []*stream
+	// The healthy borrowers from sharedBorrowerCount on are reserved for the streams that have keys.
+	sharedBorrowerCount int
 	// liquidatable and releasable list the deposits that liquidations and releases name, in order.
 	liquidatable, releasable []dataset.Deposit
 	// regionWeights has the sizes of the regions. A scenario without regions has one.
@@ -39,9 +32,11 @@ type Plan struct {
 // stage adds the distributions and sizes that follow from a scenario.Stage.
 type stage struct {
 	scenario.Stage
+	stream                *stream
 	operations, readKinds distribution
-	// An account's rank in a skewed distribution is its index, so the hot accounts are borrowers.
-	accounts, borrowers distribution
+	// accounts and borrowers range over the shared accounts, and ownAccounts over those of stream. A rank in a skewed
+	// distribution follows the account index, so the hot accounts are borrowers.
+	accounts, borrowers, ownAccounts distribution
 	// regionEntries has the part of entryGroup in each region, or all of it if there is none.
 	entryGroup    []int
 	regionEntries [][]int
@@ -53,61 +48,65 @@ type stage struct {
 	auditStoredCount, auditCalldataCount, auditSingleCount float64
 }
 
-// arrival is one scheduled request.
-type arrival struct {
-	offset    time.Duration
-	stage     *stage
-	operation Operation
-	sender    int
-	// serial counts the earlier draws of operation. Competing liquidations share one.
-	serial int
-	// seed determines the content of the request.
-	seed uint64
-}
-
 // NewPlan returns the plan of s.
 func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
-	plan, zipfs := &Plan{seed: s.Seed, dataset: data}, make(zipfCache)
 	regions, err := s.ListRegionMembers()
 	if err != nil {
 		return nil, err
 	}
-	plan.regionWeights = weighRegions(regions)
-	for _, source := range s.ListStages() {
-		entryGroup, err := s.ListMembers(source.Clients.EntryGroup)
-		if err != nil {
-			return nil, err
+	plan, zipfs := &Plan{seed: s.Seed, dataset: data, regionWeights: weighRegions(regions), sharedBorrowerCount: data.HealthyCount}, make(zipfCache)
+	for _, source := range s.Streams {
+		plan.sharedBorrowerCount -= source.KeyCount
+	}
+	if plan.sharedBorrowerCount < 1 {
+		return nil, fmt.Errorf("the streams have %d keys, expected fewer than the %d healthy positions: raise dataset.deposits and dataset.accounts",
+			plan.countReservedAccounts(), data.HealthyCount)
+	}
+	firstAccount := plan.sharedBorrowerCount
+	for index, source := range s.ListStreams() {
+		next := &stream{index: index, firstAccount: firstAccount, keyCount: source.KeyCount}
+		for _, stageSource := range s.ListStages(source) {
+			entryGroup, err := s.ListMembers(stageSource.Clients.EntryGroup)
+			if err != nil {
+				return nil, err
+			}
+			added := &stage{Stage: stageSource, stream: next, entryGroup: entryGroup, regionEntries: splitEntryGroup(entryGroup, regions)}
+			if err := plan.completeStage(added, zipfs); err != nil {
+				return nil, fmt.Errorf("stream %q: %w", source.Name, err)
+			}
+			next.stages = append(next.stages, added)
 		}
-		selectKeys := func(count int) distribution {
-			return zipfs.getZipf(min(count, cmp.Or(source.Queries.WorkingSet, count)), source.Queries.Skew)
-		}
-		next := &stage{
-			Stage:            source,
-			operations:       newDistribution(source.Mix.ListWeights()),
-			readKinds:        newDistribution(source.Reads.Mix.ListWeights()),
-			accounts:         zipfs.getZipf(data.Config.AccountCount, source.Clients.AccountSkew),
-			borrowers:        zipfs.getZipf(data.HealthyCount, source.Clients.AccountSkew),
-			entryGroup:       entryGroup,
-			regionEntries:    splitEntryGroup(entryGroup, regions),
-			entries:          zipfs.getZipf(len(entryGroup), source.Clients.EntrySkew),
-			auditedPositions: selectKeys(len(data.Positions)),
-			watchlists:       selectKeys(data.Config.WatchlistCount),
-			keySources:       newDistribution(source.Queries.Keys.ListWeights()),
-			unspentKeys:      selectKeys(data.UnspentSample.Len()),
-			spentKeys:        selectKeys(data.SpentSample.Len()),
-		}
-		if err := cmp.Or(next.sizeAudits(data.Positions),
-			scenario.CheckRange("load.operations.hot_liquidators", source.Operations.HotLiquidatorCount, 0, data.HealthyCount)); err != nil {
-			return nil, err
-		}
-		plan.stages = append(plan.stages, next)
+		plan.streams, firstAccount = append(plan.streams, next), firstAccount+source.KeyCount
 	}
 	// The positions with the least traffic are released first.
-	healthy := slices.Clone(data.Positions[:data.HealthyCount])
+	healthy := slices.Clone(data.Positions[:plan.sharedBorrowerCount])
 	slices.Reverse(healthy)
 	plan.liquidatable, plan.releasable = interleaveDeposits(data.Positions[data.HealthyCount:]), interleaveDeposits(healthy)
 	return plan, nil
 }
+
+// completeStage sets the distributions and audit sizes of s.
+func (p *Plan) completeStage(s *stage, zipfs zipfCache) error {
+	data := p.dataset
+	selectKeys := func(count int) distribution {
+		return zipfs.getZipf(min(count, cmp.Or(s.Queries.WorkingSet, count)), s.Queries.Skew)
+	}
+	s.operations, s.readKinds = newDistribution(s.Mix.ListWeights()), newDistribution(s.Reads.Mix.ListWeights())
+	s.accounts = zipfs.getZipf(data.Config.AccountCount-p.countReservedAccounts(), s.Clients.AccountSkew)
+	s.borrowers = zipfs.getZipf(p.sharedBorrowerCount, s.Clients.AccountSkew)
+	s.ownAccounts = zipfs.getZipf(s.stream.keyCount, s.Clients.AccountSkew)
+	s.entries = zipfs.getZipf(len(s.entryGroup), s.Clients.EntrySkew)
+	s.auditedPositions, s.watchlists = selectKeys(len(data.Positions)), selectKeys(data.Config.WatchlistCount)
+	s.keySources = newDistribution(s.Queries.Keys.ListWeights())
+	s.unspentKeys, s.spentKeys = selectKeys(data.UnspentSample.Len()), selectKeys(data.SpentSample.Len())
+	return cmp.Or(s.sizeAudits(data.Positions),
+		scenario.CheckRange("load.operations.hot_liquidators", s.Operations.HotLiquidatorCount, 0, p.sharedBorrowerCount))
+}
+
+// getStart and getEnd return the offsets at which the load begins and ends.
+func (p *Plan) getStart() time.Duration { return p.streams[0].stages[0].From }
+
+func (p *Plan) getEnd() time.Duration { return p.streams[0].findStage(math.MaxInt64).To }
 
 // interleaveDeposits takes one deposit of each position in turn, so that the next operation on a
 // position sees the previous one.
@@ -144,106 +143,4 @@ func (s *stage) sizeAudits(positions []dataset.Position) error {
 			s.From, count, maxAuditQueries)
 	}
 	return nil
-}
-
-// listTransactions yields the valid and invalid submissions in the order of their arrival.
-func (p *Plan) listTransactions(yield func(arrival) bool) {
-	random := rand.New(rand.NewPCG(p.seed, transactionStream))
-	// The price of the genesis state is stale.
-	if first := p.stages[0]; !yield(arrival{first.From, first, SetPrice, p.dataset.OperatorIndex(), 0, random.Uint64()}) {
-		return
-	}
-	var serials [Invalid + 1]int
-	for _, stage := range p.stages {
-		for offset := range stage.listArrivalTimes(random) {
-			operation := Operation(stage.operations.selectIndex(random.Float64()))
-			for _, operation := range stage.expandArrival(operation, random) {
-				if !yield(arrival{offset, stage, operation, p.drawSender(stage, operation, serials[operation], random), serials[operation], random.Uint64()}) {
-					return
-				}
-			}
-			serials[operation]++
-		}
-	}
-}
-
-// expandArrival returns the submissions that one arrival of operation causes.
-func (s *stage) expandArrival(operation Operation, random *rand.Rand) []Operation {
-	operations := []Operation{operation}
-	if operation == Liquidate {
-		operations = slices.Repeat(operations, s.Operations.LiquidatorCount)
-	}
-	if random.Float64() < s.Clients.InvalidShare {
-		operations = append(operations, Invalid)
-	}
-	return operations
-}
-
-func (p *Plan) drawSender(stage *stage, operation Operation, serial int, random *rand.Rand) int {
-	switch operation {
-	case SetPrice:
-		return p.dataset.OperatorIndex()
-	case Release:
-		return p.releasable[serial%len(p.releasable)].AccountIndex
-	case Borrow, Repay, Liquidate:
-		if count := stage.Operations.HotLiquidatorCount; count > 0 && operation == Liquidate {
-			return p.dataset.HealthyCount - 1 - random.IntN(count)
-		}
-		return stage.borrowers.selectIndex(random.Float64())
-	default:
-		return stage.accounts.selectIndex(random.Float64())
-	}
-}
-
-func (p *Plan) hasReads() bool {
-	return slices.ContainsFunc(p.stages, func(s *stage) bool { return s.Clients.ReadRate > 0 })
-}
-
-// listReads yields the read-only requests in the order of their arrival.
-func (p *Plan) listReads(yield func(arrival) bool) {
-	random := rand.New(rand.NewPCG(p.seed, readStream))
-	for _, stage := range p.stages {
-		rate := stage.Clients.ReadRate
-		for offset := stage.drawNextTime(stage.From, rate, random); offset < stage.To; offset = stage.drawNextTime(offset, rate, random) {
-			if !yield(arrival{offset, stage, Read, p.drawSender(stage, Read, 0, random), 0, random.Uint64()}) {
-				return
-			}
-		}
-	}
-}
-
-// listArrivalTimes merges the bursts with a Poisson process, whose varying rate comes from thinning.
-func (s *stage) listArrivalTimes(random *rand.Rand) iter.Seq[time.Duration] {
-	return func(yield func(time.Duration) bool) {
-		peakRate, burstArrivalCount := s.GetPeakRate(), 0
-		getBurstTime := func() time.Duration {
-			return s.From + time.Duration(burstArrivalCount/s.BurstSize)*s.BurstInterval.Duration
-		}
-		for offset := s.From; offset < s.To; {
-			offset = s.drawNextTime(offset, peakRate, random)
-			for ; s.BurstSize > 0 && getBurstTime() < offset; burstArrivalCount++ {
-				if !yield(getBurstTime()) {
-					return
-				}
-			}
-			if offset < s.To && random.Float64()*peakRate < s.GetRate(offset) && !yield(offset) {
-				return
-			}
-		}
-	}
-}
-
-// drawNextTime returns the next event after offset of a Poisson process, or s.To if that is earlier.
-func (s *stage) drawNextTime(offset time.Duration, rate float64, random *rand.Rand) time.Duration {
-	return offset + time.Duration(math.Min(random.ExpFloat64()/rate*float64(time.Second), float64(s.To-offset)))
-}
-
-// findStage returns the stage that contains offset, or the nearest one.
-func (p *Plan) findStage(offset time.Duration) *stage {
-	for _, stage := range p.stages {
-		if offset < stage.To {
-			return stage
-		}
-	}
-	return p.stages[len(p.stages)-1]
 }

@@ -35,7 +35,7 @@ func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
 	route, _ := g.getRoute(r.arrival)
-	err := g.readNodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
+	err := g.getClients(r.arrival).readNodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
 		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
 		case positionRead:
 			return readPosition(ctx, r, connection)

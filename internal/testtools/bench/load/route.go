@@ -65,7 +65,7 @@ func (g *generator) sendOnRoute(ctx context.Context, a arrival, transaction *typ
 		options.Route, validity = g.getRoute(a)
 		sendContext, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(validity, cancel)
-		receipt, err := g.nodes.SendTransactionVerified(sendContext, transaction, options)
+		receipt, err := g.getClients(a).nodes.SendTransactionVerified(sendContext, transaction, options)
 		stop()
 		cancel()
 		if ctx.Err() != nil || validity.Err() == nil || !errors.Is(err, context.Canceled) {

@@ -97,7 +97,7 @@ func TestAccountsAreSpreadLikeTheValidatorsAndHaveAGeneratorInTheirRegion(t *tes
 	plan := newTestPlan(t, threeRegions...)
 	var homeCounts [6]int
 	for account := range 6000 {
-		regionIndex, home := plan.getHome(arrival{stage: plan.stages[0], sender: account})
+		regionIndex, home := plan.getHome(arrival{stage: plan.streams[0].stages[0], sender: account})
 		require.Equal(t, []int{0, 0, 0, 1, 1, 2}[home], regionIndex)
 		require.Contains(t, [][]int{{0, 3}, {1}, {2}}[regionIndex], plan.selectGenerator(account, 4))
 		homeCounts[home]++
@@ -108,7 +108,7 @@ func TestAccountsAreSpreadLikeTheValidatorsAndHaveAGeneratorInTheirRegion(t *tes
 func TestAccountLeavesItsRegionOnlyWhileNoNodeServesThere(t *testing.T) {
 	plan := newTestPlan(t, threeRegions...)
 	synctest.Test(t, func(t *testing.T) {
-		g, next := &generator{Config: Config{Plan: plan}, regions: make([]regionHealth, 3)}, arrival{stage: plan.stages[0]}
+		g, next := &generator{Config: Config{Plan: plan}, regions: make([]regionHealth, 3)}, arrival{stage: plan.streams[0].stages[0]}
 		regionIndex, home := plan.getHome(next)
 		for range 2 {
 			g.regions[regionIndex].markServing()
@@ -133,7 +133,7 @@ func TestCohortsFollowTheSuggestedFeesAndStockAccountsUseOneNode(t *testing.T) {
 	for _, submission := range recordRefusedLoad(t, plan, time.Hour) {
 		var transaction types.Transaction
 		require.NoError(t, transaction.UnmarshalBinary(submission.Transaction))
-		sent := arrival{stage: plan.stages[0], sender: slices.Index(plan.dataset.Addresses, submission.Sender)}
+		sent := arrival{stage: plan.streams[0].stages[0], sender: slices.Index(plan.dataset.Addresses, submission.Sender)}
 		cohort := plan.getCohort(sent)
 		tip := map[Cohort]int64{Ordinary: 7, Stock: 7, Priority: 700, Liquidator: 700}[cohort]
 		require.Equal(t, []int64{tip, 200 + tip}, []int64{transaction.GasTipCap().Int64(), transaction.GasFeeCap().Int64()}, cohort)

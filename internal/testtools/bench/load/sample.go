@@ -54,7 +54,7 @@ type Outcome uint8
 const (
 	// Unanswered means that there was no verified receipt, or no result of a read.
 	Unanswered Outcome = iota
-	// Unsent means that the generator had reached maxPendingRequests.
+	// Unsent means that the stream had reached maxPendingRequests in its generator.
 	Unsent
 	Succeeded
 	Reverted
@@ -65,6 +65,9 @@ type Sample struct {
 	Operation Operation
 	Outcome   Outcome
 	Cohort    Cohort
+	// StreamIndex is the position in scenario.Scenario.ListStreams.
+	StreamIndex    uint8
+	GeneratorIndex uint16
 	// RegionIndex is 0 in a scenario without regions.
 	RegionIndex uint8
 	// IsRefused means that a validator refused a transaction as invalid or for overload, or that

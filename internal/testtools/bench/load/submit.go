@@ -75,8 +75,8 @@ func (s *submission) sendVersion(ctx context.Context, transaction *types.Transac
 		options.Sender = sender
 	}
 	send := s.sendOnRoute
-	if s.sample.Cohort == Stock {
-		send = s.sendToHome
+	if s.sample.Cohort == Stock || r.stage.Clients.DropRefused {
+		send = s.sendDirectly
 	}
 	receipt, _ := send(ctx, r.arrival, transaction, options) // handleFailure has seen the error.
 	if receipt != nil {
@@ -97,8 +97,9 @@ func (s *submission) handleFailure(err error, mayBeAccepted bool) bool {
 	s.wasAccepted = s.wasAccepted || mayBeAccepted
 	sample.recordFailure(err, s.wasAccepted)
 	// A node's overload refusal fails the sample, but only the client decides whether to try another node.
-	isAbandonable := sample.IsRefused && (isHeldBack || !client.IsOverloaded(err)) && !s.wasAccepted && !r.stage.Clients.RetryRefused
-	sample.IsAbandoned = r.operation == Invalid || isAbandonable && s.nonces.releaseNonce(r.sender, s.versions[0].Nonce())
+	clients := r.stage.Clients
+	isAbandonable := sample.IsRefused && (isHeldBack || clients.DropRefused || !client.IsOverloaded(err)) && !s.wasAccepted && !clients.RetryRefused
+	sample.IsAbandoned = r.operation == Invalid || isAbandonable && s.nonces.releaseNonce(r.sender, s.versions[0].Nonce(), clients.DropRefused)
 	if !sample.IsAbandoned && !isHeldBack {
 		sample.AttemptCount++
 	}

@@ -31,6 +31,10 @@ type ValidatorStatus struct {
 	CertifiedHash                    common.Hash
 	SuperfinalHeight, AnchoredHeight uint64
 	Pin, ObserverTip                 pinapi.ExternalBlock
+
+	// Leader is valid if HasLeader is set. FollowsPlannedEnd means that the previous term ended as planned.
+	Leader                       uint
+	HasLeader, FollowsPlannedEnd bool
 }
 
 // IsServing reports whether the validator answered, and accepts reads.

@@ -68,6 +68,7 @@ type Report struct {
 	Faults      []fault.Result           `json:"faults"`
 	Operations  map[string]*Outcomes     `json:"operations"`
 	ErrorCounts map[string]int           `json:"error_counts"`
+	Generators  []Generator              `json:"generators"`
 	Processes   []Usage                  `json:"processes"`
 	Timeline    []Second                 `json:"timeline"`
 }
@@ -129,7 +130,8 @@ func Build(in *Input) *Report {
 		FormatVersion: formatVersion, Seed: s.Seed, StartTime: in.Start, ValidatorCount: s.ValidatorCount,
 		UnspentOutputCount: in.UnspentOutputCount, AccountCount: s.Dataset.AccountCount, DepositCount: s.Dataset.DepositCount,
 		Promises: in.Check.Promises, Checks: in.Check.Checks, Faults: in.Faults, ErrorCounts: in.ErrorCounts,
-		Operations: in.countOutcomes(), Timeline: in.computeTimeline(), Failures: append([]string{}, in.Failures...),
+		Operations: in.countOutcomes(), Generators: in.summarizeGenerators(), Timeline: in.computeTimeline(),
+		Failures: append([]string{}, in.Failures...),
 	}
 	r.addVerdictFailures(s.RequiredChecks)
 	for _, result := range r.Faults {

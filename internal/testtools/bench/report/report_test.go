@@ -77,7 +77,7 @@ func TestRegionsAndCohortsHaveTheirOwnFiguresAndBounds(t *testing.T) {
 	require.Equal(t, []Figure{50, 50, 300, 50}, []Figure{window.P99Ms, window.Regions["a"].P99Ms, window.Regions["b"].P99Ms, window.Cohorts["ordinary"].MaxMs})
 	require.Equal(t, []string{
 		"window w-1: max_region_p99_ms is 300, expected at most 100", "window w-1: priority_p99_ms is 300, expected at most 100",
-		"window w-2: priority_p99_ms is bounded, but its cohort sent nothing",
+		"window w-2: priority_p99_ms is bounded, but its cohort, stream or operation sent nothing",
 	}, result.Failures)
 }
 

@@ -28,6 +28,7 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, w := range r.Windows {
 		writeBreakdown(table, w.Name, w.Regions)
 		writeBreakdown(table, w.Name, w.Cohorts)
+		writeBreakdown(table, w.Name, w.Streams)
 		if w.OfferedReadsPerSecond > 0 {
 			fmt.Fprintf(table, "%s: %s of %s reads/s, p50 %.2f, p99 %.1f\n", w.Name, w.ReadsPerSecond, w.OfferedReadsPerSecond, w.ReadP50Ms, w.ReadP99Ms)
 		}
@@ -36,6 +37,12 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		for _, rejoin := range fault.Rejoins {
 			fmt.Fprintf(table, "%s: validator %d missed %d external and %d local blocks; vote %d, lead %d, index %d, answer %d\n", fault.Name,
 				rejoin.Validator, rejoin.MissedExternalBlocks, rejoin.MissedLocalBlocks, rejoin.VoteMs, rejoin.LeadMs, rejoin.IndexMs, rejoin.AnswerMs)
+		}
+	}
+	for index, generator := range r.Generators {
+		if generator.isLate() {
+			fmt.Fprintf(table, "generator %d was late: of %d transactions, %d waited over %s and %d were not sent\n",
+				index, generator.ScheduledCount, generator.LateCount, maxTimelySendLag, generator.UnsentCount)
 		}
 	}
 	verdicts := r.mergeVerdicts()

@@ -21,11 +21,12 @@ type Process struct {
 type Usage struct {
 	Name string `json:"name"`
 	// PeakMemoryMiB counts the memory that the kernel cannot reclaim.
-	PeakMemoryMiB  Figure `json:"peak_memory_mib"`
-	MeanCores      Figure `json:"mean_cores"`
-	WrittenMiB     Figure `json:"written_mib"`
-	InitialDiskMiB Figure `json:"initial_disk_mib"`
-	FinalDiskMiB   Figure `json:"final_disk_mib"`
+	PeakMemoryMiB    Figure `json:"peak_memory_mib"`
+	MeanCores        Figure `json:"mean_cores"`
+	AllowedCoreCount int    `json:"allowed_core_count"`
+	WrittenMiB       Figure `json:"written_mib"`
+	InitialDiskMiB   Figure `json:"initial_disk_mib"`
+	FinalDiskMiB     Figure `json:"final_disk_mib"`
 }
 
 func (in *Input) summarizeUsage(process Process, span interval) Usage {
@@ -38,6 +39,7 @@ func (in *Input) summarizeUsage(process Process, span interval) Usage {
 		if !span.contains(sample.Time.Sub(in.Start)) {
 			continue
 		}
+		usage.AllowedCoreCount = sample.AllowedCoreCount
 		usage.PeakMemoryMiB = max(usage.PeakMemoryMiB, Figure(sample.MemoryBytes)/bytesPerMiB)
 		if previous := process.Samples[max(0, index-1)]; previous.PID == sample.PID {
 			cpuSeconds, elapsed = cpuSeconds+sample.CPUSeconds-previous.CPUSeconds, elapsed+sample.Time.Sub(previous.Time)

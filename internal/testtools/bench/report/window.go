@@ -1,14 +1,9 @@
 package report
 
 import (
-	"encoding/json"
-	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
-	"github.com/pinchain/pinchain/internal/testtools/bench/load"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
@@ -16,8 +11,15 @@ import (
 type Window struct {
 	Name string `json:"name"`
 	Figures
-	Regions map[string]Latency `json:"regions,omitempty"`
-	Cohorts map[string]Latency `json:"cohorts"`
+	Regions    map[string]Latency `json:"regions,omitempty"`
+	Cohorts    map[string]Latency `json:"cohorts"`
+	Streams    map[string]Latency `json:"streams"`
+	Operations map[string]Latency `json:"operations"`
+}
+
+// listPrefixedParts returns the breakdowns whose figures a bound names with a prefix.
+func (w Window) listPrefixedParts() []map[string]Latency {
+	return []map[string]Latency{w.Cohorts, w.Streams, w.Operations}
 }
 
 // Figures are the values that a scenario can bound.
@@ -27,6 +29,10 @@ type Figures struct {
 
 	Latency
 	MaxRegionP99Ms Figure `json:"max_region_p99_ms"`
+
+	PeakPerSecond      Figure `json:"peak_tx_per_s"`
+	PeakPercent        Figure `json:"peak_percent"`
+	OfferedPeakPercent Figure `json:"offered_peak_percent"`
 
 	OfferedReadsPerSecond Figure `json:"offered_reads_per_s"`
 	ReadsPerSecond        Figure `json:"reads_per_s"`
@@ -46,14 +52,19 @@ type Figures struct {
 	SuperfinalCount     int    `json:"superfinal_count"`
 	SuperfinalP99Blocks Figure `json:"superfinal_p99_blocks"`
 
-	LeaderChangeCount     Figure `json:"leader_change_count"`
-	UnreadyCount          int    `json:"unready_count"`
-	MaxValidatorCores     Figure `json:"max_validator_cores"`
-	MaxValidatorMemoryMiB Figure `json:"max_validator_memory_mib"`
+	LeaderChangeCount         Figure `json:"leader_change_count"`
+	ReplacedHonestLeaderCount int    `json:"replaced_honest_leader_count"`
+	UnreadyCount              int    `json:"unready_count"`
+	MaxValidatorCores         Figure `json:"max_validator_cores"`
+	MaxValidatorMemoryMiB     Figure `json:"max_validator_memory_mib"`
 }
 
 // interval is a half-open range of offsets.
 type interval struct{ from, to time.Duration }
+
+func getSpan(window scenario.Window) interval {
+	return interval{window.From.Duration, window.To.Duration}
+}
 
 func (i interval) contains(offset time.Duration) bool { return offset >= i.from && offset < i.to }
 
@@ -62,15 +73,17 @@ func (i interval) computeRate(count uint64) Figure {
 }
 
 func (in *Input) computeWindow(source scenario.Window) Window {
-	span := interval{source.From.Duration, source.To.Duration}
+	span, samples := getSpan(source), in.selectTransactions(source)
 	figures := Figures{FromSeconds: Figure(span.from.Seconds()), ToSeconds: Figure(span.to.Seconds())}
-	figures.Latency = in.summarizeTransactions(span, func(*load.Sample) bool { return true })
+	figures.Latency = samples.summarize()
+	in.addPeakFigures(source, &figures)
 	in.addReadFigures(span, &figures)
 	in.addBlockFigures(span, &figures)
 	in.addExternalFigures(span, &figures)
 	for _, count := range selectValues(in.Check.LeaderChanges, in.Start, span, convertCount) {
 		figures.LeaderChangeCount += count
 	}
+	figures.ReplacedHonestLeaderCount = len(selectValues(in.Check.HonestLeaderReplacements, in.Start, span, convertCount))
 	figures.UnreadyCount = len(selectValues(in.Check.UnreadyPolls, in.Start, span, convertCount))
 	for _, process := range in.Processes {
 		if usage := in.summarizeUsage(process, span); process.IsValidator {
@@ -79,7 +92,7 @@ func (in *Input) computeWindow(source scenario.Window) Window {
 		}
 	}
 	window := Window{Name: source.Name, Figures: figures}
-	in.addBreakdowns(span, &window)
+	samples.addBreakdowns(in.Scenario, &window)
 	return window
 }
 
@@ -117,67 +130,4 @@ func selectValues[Value any](samples []check.Sample[Value], start time.Time, spa
 		}
 	}
 	return values
-}
-
-// listByName returns the figures of w under their JSON keys. Those of a cohort have its name as a prefix.
-func (w Window) listByName() map[string]Figure {
-	values := convertToMap(w.Figures)
-	for cohort, figures := range w.Cohorts {
-		for name, value := range convertToMap(figures) {
-			values[cohort+"_"+name] = value
-		}
-	}
-	return values
-}
-
-func convertToMap(figures any) (values map[string]Figure) {
-	encoded, err := json.Marshal(figures)
-	if err == nil {
-		err = json.Unmarshal(encoded, &values)
-	}
-	if err != nil {
-		panic(err) // Every field is a number, and no computation yields NaN.
-	}
-	return values
-}
-
-func listBoundNames(window scenario.Window) []string {
-	names := slices.AppendSeq(slices.Collect(maps.Keys(window.Min)), maps.Keys(window.Max))
-	slices.Sort(names)
-	return slices.Compact(names)
-}
-
-// CheckBoundNames returns an error if a window of s bounds an unknown figure.
-func CheckBoundNames(s *scenario.Scenario) error {
-	complete := Window{Cohorts: make(map[string]Latency)}
-	for cohort := range load.CohortCount {
-		complete.Cohorts[cohort.String()] = Latency{}
-	}
-	names := slices.Sorted(maps.Keys(complete.listByName()))
-	for _, window := range s.Windows {
-		for _, name := range listBoundNames(window) {
-			if !slices.Contains(names, name) {
-				return fmt.Errorf("window %q bounds the unknown figure %q, expected one of %v", window.Name, name, names)
-			}
-		}
-	}
-	return nil
-}
-
-// listMisses describes each figure of w that is outside the bounds of source.
-func (w Window) listMisses(source scenario.Window) (misses []string) {
-	values := w.listByName()
-	for _, name := range listBoundNames(source) {
-		value, isMeasured := values[name]
-		if !isMeasured {
-			misses = append(misses, fmt.Sprintf("window %s: %s is bounded, but its cohort sent nothing", w.Name, name))
-		}
-		if bound, exists := source.Min[name]; exists && value < Figure(bound) {
-			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at least %v", w.Name, name, value, bound))
-		}
-		if bound, exists := source.Max[name]; exists && value > Figure(bound) {
-			misses = append(misses, fmt.Sprintf("window %s: %s is %s, expected at most %v", w.Name, name, value, bound))
-		}
-	}
-	return misses
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,7 +40,7 @@ func ReadFile(path string, overrides Overrides) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	s.groupScale, s.ValidatorCount = s.ValidatorCount, cmp.Or(overrides.ValidatorCount, s.ValidatorCount)
-	for _, step := range []func() error{s.validate, s.resolvePhases, s.resolveWindows} {
+	for _, step := range []func() error{s.validate, s.resolveStreams, s.resolveWindows} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -97,23 +99,6 @@ func setValue(container any, path []string, value any) error {
 	return fmt.Errorf("the parent of %q is not a table", key)
 }
 
-// resolvePhases computes the complete load of each phase.
-func (s *Scenario) resolvePhases() error {
-	load, earliest := s.Load, -s.WarmUp.Duration
-	for index := range s.Phases {
-		phase := &s.Phases[index]
-		err := DecodeTable(phase.Changes, &load)
-		if err := cmp.Or(err, s.validateLoad(&load),
-			CheckRange("at", phase.At.Duration, earliest, s.Duration.Duration),
-			CheckRange("ramp", phase.Ramp.Duration, 0, s.Duration.Duration-phase.At.Duration),
-		); err != nil {
-			return fmt.Errorf("phase %d: %w", index, err)
-		}
-		phase.load, earliest = load, phase.At.Duration+phase.Ramp.Duration
-	}
-	return nil
-}
-
 // resolveWindows fills in the defaults, and replaces each window that has Every with its parts.
 func (s *Scenario) resolveWindows() error {
 	declared := s.Windows
@@ -122,7 +107,7 @@ func (s *Scenario) resolveWindows() error {
 	}
 	s.Windows = nil
 	for index, window := range declared {
-		window.To = cmp.Or(window.To, s.Duration)
+		window.To, window.RecoveredP99 = cmp.Or(window.To, s.Duration), cmp.Or(window.RecoveredP99, newDuration(defaultRecoveredP99))
 		if err := window.validate(s.Duration.Duration); err != nil {
 			return fmt.Errorf("window %d: %w", index, err)
 		}
@@ -135,6 +120,11 @@ func (s *Scenario) resolveWindows() error {
 		}
 		isUsed[window.Name] = true
 	}
+	for _, window := range s.Windows {
+		if window.Peak != "" && !isUsed[window.Peak] {
+			return fmt.Errorf("window %q: peak is %q, expected one of the windows %q", window.Name, window.Peak, slices.Sorted(maps.Keys(isUsed)))
+		}
+	}
 	return nil
 }
 
@@ -144,10 +134,10 @@ func (w Window) listParts() []Window {
 	}
 	var parts []Window
 	for from := w.From.Duration; from < w.To.Duration; from += w.Every.Duration {
-		parts = append(parts, Window{
-			Name: fmt.Sprintf("%s-%d", w.Name, len(parts)+1), Min: w.Min, Max: w.Max,
-			From: newDuration(from), To: newDuration(min(from+w.Every.Duration, w.To.Duration)),
-		})
+		part := w
+		part.Name, part.Every = fmt.Sprintf("%s-%d", w.Name, len(parts)+1), Duration{}
+		part.From, part.To = newDuration(from), newDuration(min(from+w.Every.Duration, w.To.Duration))
+		parts = append(parts, part)
 	}
 	return parts
 }

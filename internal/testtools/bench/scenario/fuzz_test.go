@@ -21,8 +21,10 @@ func FuzzReadFile(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		if loaded, err := scenario.ReadFile(scenariotest.WriteFile(t, text), scenario.Overrides{}); err == nil {
-			for _, stage := range loaded.ListStages() {
-				require.LessOrEqual(t, stage.From, stage.To)
+			for _, stream := range loaded.ListStreams() {
+				for _, stage := range loaded.ListStages(stream) {
+					require.LessOrEqual(t, stage.From, stage.To)
+				}
 			}
 		}
 	})

@@ -88,6 +88,34 @@ func (s *Scenario) ListRegionMembers() (regions [][]int, err error) {
 	return regions, nil
 }
 
+// GetCoreShare returns the lowest of CoreShares that applies to the node at index, or 1.
+func (s *Scenario) GetCoreShare(index int) float64 {
+	lowestShare := 1.0
+	for name, share := range s.CoreShares {
+		members, _ := s.ListMembers(name) // ReadFile has checked the group.
+		if slices.Contains(members, index) {
+			lowestShare = min(lowestShare, share)
+		}
+	}
+	return lowestShare
+}
+
+func (s *Scenario) validateCoreShares() error {
+	for name, share := range s.CoreShares {
+		members, err := s.ListMembers(name)
+		if err != nil {
+			return fmt.Errorf("core_shares: %w", err)
+		}
+		if slices.Max(members) >= s.ValidatorCount {
+			return fmt.Errorf("core_shares: group %q has a follower, expected only validators", name)
+		}
+		if err := CheckRange("core_shares."+name, share, 0.01, 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // GetReplayValidator returns the index of the validator that replays the chain, if one does.
 func (s *Scenario) GetReplayValidator() (index int, exists bool) {
 	members, _ := s.ListMembers(s.ReplayGroup) // ReadFile has checked the group.

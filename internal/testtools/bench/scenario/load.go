@@ -1,10 +1,6 @@
 package scenario
 
-import (
-	"time"
-)
-
-// Load describes the clients' traffic. A Phase can change every field.
+// Load describes the traffic of a Stream. A Phase can change every field.
 type Load struct {
 	// Rate is the mean of the Poisson arrivals, in transactions a second.
 	Rate float64 `toml:"rate"`
@@ -53,6 +49,9 @@ type Clients struct {
 	Failover bool `toml:"failover"`
 	// RetryRefused resends every refused transaction, not only those that a later nonce waits for.
 	RetryRefused bool `toml:"retry_refused"`
+	// DropRefused sends as a bot does: no transaction is held back, and a refused one is not resent. The
+	// sender's next transaction takes its nonce.
+	DropRefused bool `toml:"drop_refused"`
 	// LatencyRouting prefers the validators that deliver receipts soonest to the account's own one. It
 	// needs Failover and no EntrySkew.
 	LatencyRouting bool `toml:"latency_routing"`
@@ -68,12 +67,28 @@ type Clients struct {
 	ReadRate float64 `toml:"read_rate"`
 }
 
-// Fees describes what a transaction offers. Its tip is the one that a node suggests when it is signed.
+// FeePolicy selects the tip of a transaction.
+type FeePolicy string
+
+// The fee policies.
+const (
+	// SuggestedFees tips what a node suggests when the transaction is signed.
+	SuggestedFees FeePolicy = "suggested"
+	// FixedFees tips Fees.TipGwei.
+	FixedFees FeePolicy = "fixed"
+	// OutbidFees tips Fees.StepGwei more than the suggestion, and than every earlier transaction of any stream.
+	OutbidFees FeePolicy = "outbid"
+)
+
+// Fees describes what a transaction offers.
 type Fees struct {
+	Policy   FeePolicy `toml:"policy"`
+	TipGwei  float64   `toml:"tip_gwei"`
+	StepGwei float64   `toml:"step_gwei"`
 	// CapFactor, unless 0, makes the fee cap this multiple of the suggested gas price, plus the tip.
 	// Otherwise the cap is so high that it never applies.
 	CapFactor float64 `toml:"cap_factor"`
-	// PriorityShare is the fraction of accounts that tip PriorityFactor times the suggestion.
+	// PriorityShare is the fraction of accounts that tip PriorityFactor times the suggested or fixed tip.
 	PriorityShare  float64 `toml:"priority_share"`
 	PriorityFactor float64 `toml:"priority_factor"`
 }
@@ -164,52 +179,6 @@ func (m ReadMix) ListWeights() []float64 {
 	return []float64{m.Position, m.Lookup, m.BatchedCall, m.SingleCalls, m.Logs, m.EstimateGas, m.Subscription}
 }
 
-// Phase changes the load from At on.
-type Phase struct {
-	At Duration `toml:"at"`
-	// Ramp is the time over which the rate moves linearly from that of the previous phase.
-	Ramp Duration `toml:"ramp"`
-	// Changes holds the keys of Load that differ from the previous phase.
-	Changes map[string]any `toml:"load"`
-
-	load Load
-}
-
-// Stage is an interval with one Load.
-type Stage struct {
-	Load
-	From, To time.Duration
-
-	initialRate float64
-	ramp        time.Duration
-}
-
-// ListStages returns consecutive stages from the start of the warm-up to the end of the run.
-func (s *Scenario) ListStages() []Stage {
-	stages := []Stage{{Load: s.Load, From: -s.WarmUp.Duration, To: s.Duration.Duration}}
-	for _, phase := range s.Phases {
-		previous := &stages[len(stages)-1]
-		previous.To = phase.At.Duration
-		stages = append(stages, Stage{phase.load, phase.At.Duration, s.Duration.Duration, previous.Rate, phase.Ramp.Duration})
-	}
-	return stages
-}
-
-// GetRate returns the rate of Poisson arrivals at offset, which is in [From, To).
-func (s *Stage) GetRate(offset time.Duration) float64 {
-	elapsed := offset - s.From
-	switch {
-	case s.Off.Duration > 0 && elapsed%(s.On.Duration+s.Off.Duration) >= s.On.Duration:
-		return 0
-	case elapsed < s.ramp:
-		return s.initialRate + (s.Rate-s.initialRate)*float64(elapsed)/float64(s.ramp)
-	}
-	return s.Rate
-}
-
-// GetPeakRate returns an upper bound of GetRate.
-func (s *Stage) GetPeakRate() float64 { return max(s.Rate, s.initialRate) }
-
 // newDefaultLoad returns the mission's mix at 500 transactions and 10,500 queries a second.
 func newDefaultLoad() Load {
 	return Load{
@@ -218,7 +187,7 @@ func newDefaultLoad() Load {
 		Clients: Clients{
 			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, LatencyRouting: true, Hedging: true,
 		},
-		Fees:       Fees{PriorityFactor: 100},
+		Fees:       Fees{Policy: SuggestedFees, TipGwei: 1, StepGwei: 0.001, PriorityFactor: 100},
 		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},
 		Queries: Queries{
 			PerTransaction: 21, CalldataShare: 0.1, SingleShare: 0.055, ConfirmationShare: 0.3, MinAge: -3, MaxAge: 12,

@@ -35,9 +35,15 @@ type Scenario struct {
 	Node map[string]any `toml:"node"`
 	// Transport is the scheme of the clients' RPC URLs: "ws" or "http".
 	Transport string `toml:"transport"`
-	// Load applies until the first of Phases.
-	Load    Load             `toml:"load"`
-	Phases  []Phase          `toml:"phase"`
+	// Load and Phases describe MainStream, and Streams the further ones.
+	Load    Load     `toml:"load"`
+	Phases  []Phase  `toml:"phase"`
+	Streams []Stream `toml:"stream"`
+	// RateScale multiplies the rates and burst sizes of every stream.
+	RateScale float64 `toml:"rate_scale"`
+	// CoreShares has, by group, the fraction of its cores that a validator may use.
+	CoreShares map[string]float64 `toml:"core_shares"`
+
 	Groups  map[string]Group `toml:"groups"`
 	Windows []Window         `toml:"window"`
 	// Regions names groups that partition the validators. Each account then stays in one region.
@@ -112,10 +118,16 @@ type Window struct {
 	To Duration `toml:"to"`
 	// Every, if set, divides the window into numbered windows of that length.
 	Every Duration `toml:"every"`
+	// Peak, if set, names the window in which the peak throughput is measured.
+	Peak string `toml:"peak"`
+	// RecoveredP99 is the p99 latency up to which the network counts as recovered. It defaults to defaultRecoveredP99.
+	RecoveredP99 Duration `toml:"recovered_p99"`
 	// Min and Max bound figures of the window, by their names in the JSON report.
 	Min map[string]float64 `toml:"min"`
 	Max map[string]float64 `toml:"max"`
 }
+
+const defaultRecoveredP99 = time.Second
 
 func newDuration(value time.Duration) Duration { return Duration{Duration: value} }
 
@@ -123,7 +135,7 @@ func newDuration(value time.Duration) Duration { return Duration{Duration: value
 func newDefault() *Scenario {
 	simulator := powsim.DefaultSettings()
 	return &Scenario{
-		Seed: 1, ValidatorCount: 4, Transport: "ws", ReplayGroup: AllGroup,
+		Seed: 1, ValidatorCount: 4, Transport: "ws", RateScale: 1, ReplayGroup: AllGroup,
 		WarmUp: newDuration(10 * time.Second), Duration: newDuration(time.Minute), Drain: newDuration(20 * time.Second),
 		Dataset: Dataset{
 			Seed: 1, Network: bitcoin.Regtest, UnspentOutputCount: 100_000, AccountCount: 20_000,

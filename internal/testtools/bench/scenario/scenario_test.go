@@ -28,6 +28,8 @@ at = "20s"
 load = { on = "1s", off = "2s" }
 `
 
+func listMainStages(s *scenario.Scenario) []scenario.Stage { return s.ListStages(s.ListStreams()[0]) }
+
 func TestCommittedScenariosAreValid(t *testing.T) {
 	paths, err := filepath.Glob("../../../../scenarios/*.toml")
 	require.NoError(t, err)
@@ -40,7 +42,7 @@ func TestCommittedScenariosAreValid(t *testing.T) {
 }
 
 func TestPhasesInheritTheLoadAndShapeTheRate(t *testing.T) {
-	stages := scenariotest.ParseScenario(t, phasedScenario).ListStages()
+	stages := listMainStages(scenariotest.ParseScenario(t, phasedScenario))
 	require.Len(t, stages, 3)
 	require.Equal(t, -5*time.Second, stages[0].From)
 	require.Equal(t, 30*time.Second, stages[2].To)
@@ -56,8 +58,8 @@ func TestAssignmentsOverrideTheFile(t *testing.T) {
 	s := scenariotest.ParseScenario(t, "\ufeff"+phasedScenario,
 		"duration=1m", " phase.0.load.rate = 1_000", "load.clients.failover=false", `transport="http"`, "node.cache.state_mib=64")
 	require.Equal(t, time.Minute, s.Duration.Duration)
-	require.Equal(t, 1000.0, s.ListStages()[2].Rate)
-	require.False(t, s.ListStages()[2].Clients.Failover)
+	require.Equal(t, 1000.0, listMainStages(s)[2].Rate)
+	require.False(t, listMainStages(s)[2].Clients.Failover)
 	require.Equal(t, "http", s.Transport)
 	require.Equal(t, map[string]any{"cache": map[string]any{"state_mib": int64(64)}}, s.Node)
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -26,9 +27,13 @@ const (
 	// minPositionCount ensures both a healthy and a liquidatable position.
 	minPositionCount = 2
 	maxRate          = 1_000_000
-	maxWeight        = 1_000_000
-	maxSkew          = 10
-	maxKeyAge        = 1024
+	minRateScale     = 0.0001
+	maxRateScale     = 100
+	// minStepGwei is 1 wei.
+	minStepGwei = 1e-9
+	maxWeight   = 1_000_000
+	maxSkew     = 10
+	maxKeyAge   = 1024
 	// minLogBlockCount exceeds the number of blocks by which a validator that answers can be behind.
 	minLogBlockCount = 32
 	maxLogBlockCount = 500_000
@@ -61,6 +66,7 @@ func (s *Scenario) validate() error {
 		CheckRange("warm_up", s.WarmUp.Duration, 0, maxDuration),
 		CheckRange("duration", s.Duration.Duration, time.Second, maxDuration),
 		CheckRange("drain", s.Drain.Duration, time.Second, maxDuration),
+		CheckRange("rate_scale", s.RateScale, minRateScale, maxRateScale),
 		s.Dataset.validate(),
 	); err != nil {
 		return err
@@ -82,7 +88,7 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("replay_group %q has no validator", s.ReplayGroup)
 	}
 	_, err := s.ListRegionMembers()
-	return cmp.Or(err, s.validateLoad(&s.Load))
+	return cmp.Or(err, s.validateCoreShares())
 }
 
 func (d Dataset) validate() error {
@@ -97,8 +103,24 @@ func (d Dataset) validate() error {
 	)
 }
 
-func (s *Scenario) validateLoad(load *Load) error {
+// validateSenders checks the keys of load that depend on whether its stream has its own accounts.
+func (load *Load) validateSenders(keyCount int) error {
+	switch {
+	case keyCount > 0 && (load.Mix.SetPrice > 0 || load.Mix.Release > 0 || load.Operations.HotLiquidatorCount > 0):
+		return fmt.Errorf("keys is %d, but load.mix.set_price, load.mix.release and load.operations.hot_liquidators need the shared accounts", keyCount)
+	case load.Clients.DropRefused && keyCount == 0:
+		return errors.New("load.clients.drop_refused needs a stream with keys, because its nonce gaps would block other streams")
+	case load.Clients.DropRefused && load.Clients.RetryRefused:
+		return errors.New("load.clients.drop_refused and load.clients.retry_refused are both true, expected at most one")
+	}
+	return nil
+}
+
+func (s *Scenario) validateLoad(load *Load, keyCount int) error {
 	clients, operations, queries := load.Clients, load.Operations, load.Queries
+	if policies := []FeePolicy{SuggestedFees, FixedFees, OutbidFees}; !slices.Contains(policies, load.Fees.Policy) {
+		return fmt.Errorf("load.fees.policy is %q, expected one of %q", load.Fees.Policy, policies)
+	}
 	if _, err := s.ListMembers(clients.EntryGroup); err != nil {
 		return fmt.Errorf("load.clients.entry_group: %w", err)
 	}
@@ -116,6 +138,7 @@ func (s *Scenario) validateLoad(load *Load) error {
 		minBurstInterval = time.Millisecond
 	}
 	return cmp.Or(
+		load.validateSenders(keyCount),
 		CheckRange("load.rate", load.Rate, 0, maxRate),
 		CheckRange("load.on", load.On.Duration, minOn, maxDuration),
 		CheckRange("load.off", load.Off.Duration, 0, maxDuration),
@@ -124,6 +147,8 @@ func (s *Scenario) validateLoad(load *Load) error {
 		checkWeights("load.mix", load.Mix.ListWeights()),
 		CheckRange("load.clients.account_skew", clients.AccountSkew, 0, maxSkew),
 		CheckRange("load.clients.entry_skew", clients.EntrySkew, 0, maxSkew),
+		CheckRange("load.fees.tip_gwei", load.Fees.TipGwei, 0, maxWeight),
+		CheckRange("load.fees.step_gwei", load.Fees.StepGwei, minStepGwei, maxWeight),
 		CheckRange("load.fees.cap_factor", cmp.Or(load.Fees.CapFactor, 1), 1, maxWeight),
 		CheckRange("load.fees.priority_share", load.Fees.PriorityShare, 0, 1),
 		CheckRange("load.fees.priority_factor", load.Fees.PriorityFactor, 1, maxWeight),
@@ -159,6 +184,7 @@ func (w Window) validate(duration time.Duration) error {
 	return cmp.Or(
 		CheckRange("from", w.From.Duration, 0, duration-time.Second),
 		CheckRange("to", w.To.Duration, w.From.Duration+time.Second, duration),
+		CheckRange("recovered_p99", w.RecoveredP99.Duration, time.Millisecond, maxDuration),
 		CheckRange("every", cmp.Or(w.Every.Duration, time.Second), time.Second, maxDuration),
 	)
 }

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -30,6 +31,22 @@ func (s CoreSet) String() string {
 		numbers[index] = strconv.FormatUint(core, 10)
 	}
 	return strings.Join(numbers, ",")
+}
+
+// LimitCores confines v to the fraction share, rounded up, of v.Cores or else of this process's cores. The
+// selection begins at a core that depends on v.Index, so that validators on one machine do not all get the same.
+func (v *Validator) LimitCores(share float64) (err error) {
+	if share == 1 {
+		return nil
+	}
+	if len(v.Cores) == 0 {
+		if v.Cores, err = GetAllowedCores(); err != nil {
+			return err
+		}
+	}
+	count := int(math.Ceil(share * float64(len(v.Cores))))
+	v.Cores = slices.Concat(v.Cores, v.Cores)[v.Index*count%len(v.Cores):][:count]
+	return nil
 }
 
 // ConfineSelf moves this process, and the children that it starts later, to s.

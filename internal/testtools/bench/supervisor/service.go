@@ -2,7 +2,11 @@ package supervisor
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
@@ -17,6 +21,9 @@ type Service struct {
 	Cgroup MemoryCgroup
 
 	child atomic.Pointer[process.Child]
+
+	suspensionMutex sync.Mutex
+	suspensionCount int
 }
 
 // Start launches the process.
@@ -56,4 +63,30 @@ func (s *Service) CheckRunning() error {
 		return nil
 	}
 	return s.Process().ExitError()
+}
+
+// Suspend sends SIGSTOP. The process continues once the resume function of every concurrent suspension has been called.
+func (s *Service) Suspend() (resume func()) {
+	s.suspensionMutex.Lock()
+	defer s.suspensionMutex.Unlock()
+	s.suspensionCount++
+	s.Process().Signal(syscall.SIGSTOP)
+	return func() {
+		s.suspensionMutex.Lock()
+		defer s.suspensionMutex.Unlock()
+		s.suspensionCount--
+		if s.suspensionCount == 0 {
+			s.Process().Signal(syscall.SIGCONT)
+		}
+	}
+}
+
+// IsStopped reports whether the kernel shows the process as stopped by a signal. It is false without /proc.
+func (s *Service) IsStopped() bool {
+	entry, err := procfs.NewProc(s.Process().PID())
+	if err != nil {
+		return false
+	}
+	stat, err := entry.Stat()
+	return err == nil && stat.State == "T"
 }

@@ -16,6 +16,8 @@ type Usage struct {
 	// MemoryBytes is the memory that the kernel cannot reclaim: anonymous, shared and swapped pages.
 	MemoryBytes  uint64
 	WrittenBytes uint64
+	// AllowedCoreCount is the number of cores on which the process may run.
+	AllowedCoreCount int
 }
 
 // ReadUsage measures the process pid. It fails if the process has exited, or if there is no /proc.
@@ -33,7 +35,7 @@ func ReadUsage(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	transfers, _ := entry.IO() // It stays zero on a kernel without I/O accounting.
-	return Usage{time.Now(), pid, stat.CPUTime(), status.RssAnon + status.RssShmem + status.VmSwap, transfers.WriteBytes}, nil
+	return Usage{time.Now(), pid, stat.CPUTime(), status.RssAnon + status.RssShmem + status.VmSwap, transfers.WriteBytes, len(status.CpusAllowedList)}, nil
 }
 
 // MeasureDiskBytes returns the size of the validator's data and derived files.
