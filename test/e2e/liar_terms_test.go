@@ -2,9 +2,10 @@ package e2e
 
 import (
 	"context"
-	"fmt"
+	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -32,7 +33,10 @@ const (
 	caseDuration = 15 * time.Second
 )
 
-var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
+var (
+	provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
+	termStartPattern   = regexp.MustCompile(` term=(\d+) leader=\d cause=(\S+)`)
+)
 
 type lieCase struct {
 	lies         string
@@ -168,13 +172,21 @@ func (n *lyingNetwork) transferForTerm() time.Duration {
 	return shortest
 }
 
-// listEndCauses returns why term ended, from each honest validator that has started the next term.
+// listEndCauses returns why term ended, from each honest validator that has started a later term. That is not
+// always the next one, because validators skip an unreachable successor.
 func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
-	pattern := regexp.MustCompile(fmt.Sprintf(` term=%d leader=\d cause=(\w+)`, term+1))
-	for _, match := range pattern.FindAllStringSubmatch(n.readHonestLogs(), -1) {
-		causes = append(causes, consensus.Cause(match[1]))
+	for index := range n.nodes {
+		log, err := os.ReadFile(n.getLogPath(index))
+		require.NoError(n.t, err)
+		for _, match := range termStartPattern.FindAllStringSubmatch(string(log), -1) {
+			startedTerm, err := strconv.ParseUint(match[1], 10, 64)
+			require.NoError(n.t, err)
+			if startedTerm > term {
+				causes = append(causes, consensus.Cause(match[2]))
+				break
+			}
+		}
 	}
-	n.t.Logf("%v: causes of the end of term %d: %v", n.lies, term, causes)
 	return causes
 }
 
@@ -182,7 +194,9 @@ func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 	return func(n *lyingNetwork) {
 		term := n.pauseLeadersUntilLiarLeads()
 		n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
+		n.transferUntil("a later term on every honest validator", func() bool { return len(n.listEndCauses(term)) == len(n.honest) })
 		causes := n.listEndCauses(term)
+		n.t.Logf("%v: causes of the end of term %d: %v", n.lies, term, causes)
 		require.True(n.t, slices.ContainsFunc(causes, func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) }),
 			"lies %v: term %d ended with the causes %v, expected one of %v", n.lies, term, causes, expectedCauses)
 	}
