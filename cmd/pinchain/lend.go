@@ -45,9 +45,9 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	flags := command.PersistentFlags()
 	session.addNetworkFlags(flags)
-	flags.StringArrayVar(&session.rpcURLs, "rpc", nil, "RPC URL; repeatable. Reads and transactions fail over (default: all validators of the devnet)")
+	flags.StringArrayVar(&session.rpcURLs, "rpc", nil, "RPC URL; repeatable. A query needs equal answers from more nodes than may lie, and transactions fail over (default: all validators of the devnet)")
 	flags.StringVar(&session.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
-	flags.StringVar(&session.contract, "contract", "", "contract address; a query then trusts the node for the custodian keys, unlike --deployment")
+	flags.StringVar(&session.contract, "contract", "", "contract address; a query then trusts the nodes for the custodian keys, unlike --deployment")
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
 	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
 	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; commands that wait, or read the whole loan book, have none unless it is given")

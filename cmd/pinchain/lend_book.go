@@ -48,7 +48,7 @@ func (s *lendSession) visitPositions(ctx context.Context, visit func(lend.Positi
 
 func (s *lendSession) newPositionsVerb() *cobra.Command {
 	var listsAll, listsLiquidatable bool
-	verb := s.newVerb("positions", "List the borrowers, largest debt first, and the totals of the loan book", func(ctx context.Context, _ []string) error {
+	verb := s.newQueryVerb("positions", "List the borrowers, largest debt first, and the totals of the loan book", func(ctx context.Context, _ []string) error {
 		return s.printPositions(ctx, func(position lend.Position) bool {
 			return listsAll || position.Liquidatable || (!listsLiquidatable && position.Debt.Sign() > 0)
 		})

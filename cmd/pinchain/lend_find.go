@@ -16,7 +16,7 @@ import (
 
 func (s *lendSession) newFindVerb() *cobra.Command {
 	var blockCount uint32
-	verb := s.newVerb("find [TXID|OUTPUT|EXTERNAL_ADDRESS|ACCOUNT]", "Tell where a deposit is, from its external block to its credit",
+	verb := s.newQueryVerb("find [TXID|OUTPUT|EXTERNAL_ADDRESS|ACCOUNT]", "Tell where a deposit is, from its external block to its credit",
 		func(ctx context.Context, args []string) error { return s.findOutputs(ctx, args, blockCount) })
 	s.addExternalPeerFlag(verb.Flags())
 	verb.Flags().Uint32Var(&blockCount, "blocks", 144, "number of the last external blocks to scan; 0 asks only the node")

@@ -10,29 +10,49 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/settlement"
 )
 
 func (s *lendSession) newQueryVerbs() []*cobra.Command {
-	payouts := s.newVerb("payouts", "List releases and liquidations with their payment status", s.printPayouts)
+	payouts := s.newQueryVerb("payouts", "List releases and liquidations with their payment status", s.printPayouts)
 	payouts.Flags().Uint64("start", 0, "index of the first payout")
 	waitPayout := s.newVerb("wait-payout OUTPUT", "Show progress until a released or seized output is paid", s.waitForPayment)
-	keys := s.newVerb("keys", "List the custodian keys, and what each still controls", s.printKeys)
+	keys := s.newQueryVerb("keys", "List the custodian keys, and what each still controls", s.printKeys)
 	for _, verb := range []*cobra.Command{payouts, waitPayout, keys} {
-		s.addExternalPeerFlag(verb.Flags())
+		s.addSpendFlags(verb)
 	}
 	return []*cobra.Command{
-		s.newVerb("status", "Show the contract's addresses, pool, price and parameters", s.printStatus),
+		s.newQueryVerb("status", "Show the contract's addresses, pool, price and parameters", s.printStatus),
 		s.newVerb("address [ACCOUNT]", "Print an account's deposit address on the external chain", s.printDepositAddress),
-		s.newVerb("balance [ACCOUNT]", "Print an account's loan tokens", s.printBalance),
-		s.newVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
+		s.newQueryVerb("balance [ACCOUNT]", "Print an account's loan tokens", s.printBalance),
+		s.newQueryVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
 		s.newPositionsVerb(),
 		s.newFindVerb(),
-		s.newVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
-		payouts,
+		s.newQueryVerb("output OUTPUT", "Show the state of a credited output", s.printOutput),
+		markLongRunning(payouts),
 		markLongRunning(waitPayout),
 		markLongRunning(s.addAccountsFlag(keys)),
 		s.newReconcileVerb(),
 	}
+}
+
+// newQueryVerb is newVerb for an action whose reads use one snapshot.
+func (s *lendSession) newQueryVerb(usage, summary string, action lendAction) *cobra.Command {
+	return s.newVerb(usage, summary, func(ctx context.Context, args []string) error {
+		if err := s.confirmFetchedDeployment(ctx); err != nil {
+			return err
+		}
+		s.reader = s.reader.NewSnapshot()
+		return action(ctx, args)
+	})
+}
+
+// confirmFetchedDeployment reads the deployment of --contract again from a snapshot, because the first answer may be one node's.
+func (s *lendSession) confirmFetchedDeployment(ctx context.Context) (err error) {
+	if s.contract != "" {
+		s.reader.Deployment, err = s.reader.NewSnapshot().FetchDeployment(ctx)
+	}
+	return err
 }
 
 func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
@@ -167,9 +187,14 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 	return nil
 }
 
-func (s *lendSession) printPayout(index uint64, payout *contracts.PayoutView) {
-	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", lend.PayoutStatus(payout.Status), payout.LocalHeight))
-	if lend.PayoutStatus(payout.Status).HasOrphanedBlock() {
+func (s *lendSession) printPayout(index uint64, payout *settlement.Payout) {
+	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", payout.GetStatus(), payout.LocalHeight))
+	switch status := payout.GetStatus(); {
+	case status == lend.PayoutStolen:
+		s.printField("caution", payout.Theft)
+	case status == lend.PayoutSpent:
+		s.printField("caution", "the spending transaction was not found, and may be a theft; give an --external-peer that has its block")
+	case status.HasOrphanedBlock():
 		s.printField("caution", "a reorg removed the output's block; it is unpaid only if `lend reconcile` says orphaned")
 	}
 	s.printDeposit(payout.Deposit)

@@ -9,14 +9,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/lend/custodian"
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 
 func (s *lendSession) newReconcileVerb() *cobra.Command {
 	var config reconcile.Config
-	verb := s.newVerb("reconcile", "Compare the loan book with the outputs on the external chain", func(ctx context.Context, _ []string) (err error) {
-		config.Reader, config.Pins = s.reader, s.node
+	verb := s.newQueryVerb("reconcile", "Compare the loan book with the outputs on the external chain", func(ctx context.Context, _ []string) (err error) {
+		config.Reader, config.Pins, config.MaxFee = s.reader, s.node, s.maxFee
 		if config.Accounts, err = s.loadKnownAccounts(); err != nil {
 			return err
 		}
@@ -36,10 +35,8 @@ func (s *lendSession) newReconcileVerb() *cobra.Command {
 		}
 		return s.printReconciliation(report)
 	})
-	s.addExternalPeerFlag(verb.Flags())
-	verb.Flags().Uint64Var(&config.MaxFee, "max-fee", uint64(custodian.DefaultFeePolicy().MaxFee), "highest fee of a correct payment, in satoshis")
 	verb.Flags().Uint32Var(&config.OverdueBlocks, "overdue-blocks", lend.OverdueBlocks, "external blocks after which an unpaid payout is overdue")
-	return markLongRunning(s.addAccountsFlag(verb))
+	return markLongRunning(s.addAccountsFlag(s.addSpendFlags(verb)))
 }
 
 // printReconciliation lists the outputs that are not held, paid or migrated, then the total of each result.

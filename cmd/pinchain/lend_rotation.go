@@ -116,11 +116,23 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	}); err != nil {
 		return err
 	}
+	isRetired := make([]bool, len(s.reader.Deployment.CustodianKeys))
+	for version := range isRetired {
+		var err error
+		if isRetired[version], err = s.reader.IsKeyRetired(ctx, uint8(version)); err != nil {
+			return err
+		}
+	}
 	payouts, err := s.listPayouts(ctx, 0)
 	if err != nil {
 		return err
 	}
-	payoutCounts, err := s.reader.CountUnpaidPayouts(ctx, payouts)
+	var views []*contracts.PayoutView
+	for _, payout := range payouts {
+		views = append(views, &payout.PayoutView)
+	}
+	// The search for spends may have outlasted the first snapshot.
+	payoutCounts, err := s.reader.NewSnapshot().CountUnpaidPayouts(ctx, views)
 	if err != nil {
 		return err
 	}
@@ -128,11 +140,7 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")
 	for index, publicKey := range s.reader.Deployment.CustodianKeys {
 		version := uint8(index)
-		isRetired, err := s.reader.IsKeyRetired(ctx, version)
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%x\n", version, isRetired, depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], []byte(publicKey))
+		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%x\n", version, isRetired[version], depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], []byte(publicKey))
 	}
 	return table.Flush()
 }

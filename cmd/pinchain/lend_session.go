@@ -30,6 +30,7 @@ type lendSession struct {
 	defaultAccountName string
 	accountsPath       string
 	keyPath            string
+	maxFee             uint64
 	timeout            time.Duration
 
 	// These are set before a verb's action runs; client only for a verb that sends transactions.
@@ -138,7 +139,7 @@ func (s *lendSession) newPayoutVerb(usage, summary string, send lendTransaction)
 		return s.waitForPayment(ctx, args)
 	})
 	verb.Flags().Bool("wait", false, "show progress until the custodian has paid")
-	return verb
+	return s.addSpendFlags(verb)
 }
 
 // openClient sets s.client once. With --contract, it replaces the node's description of the deployment with a verified one.

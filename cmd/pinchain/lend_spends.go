@@ -2,60 +2,55 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/spf13/cobra"
+
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/lend/locate"
+	"github.com/pinchain/pinchain/internal/lend/settlement"
 )
 
-// spendSearch connects a locate.SpendScanner to the external peers at the first payout that needs it.
-type spendSearch struct {
-	*lendSession
-	scanner *locate.SpendScanner
+// addSpendFlags adds the flags of a verb that tells payments from thefts.
+func (s *lendSession) addSpendFlags(verb *cobra.Command) *cobra.Command {
+	s.addExternalPeerFlag(verb.Flags())
+	verb.Flags().Uint64Var(&s.maxFee, "max-fee", lend.DefaultMaxFee, "highest fee of a correct payment, in satoshis")
+	return verb
 }
 
 // hasExternalPeers reports whether --external-peer or the devnet names a peer.
 func (s *lendSession) hasExternalPeers() bool {
-	_, err := s.directory.ReadEndpoints()
-	return err == nil || len(s.externalPeers) > 0
+	endpoints, err := s.directory.ReadEndpoints()
+	return (err == nil && len(endpoints.ExternalPeers) > 0) || len(s.externalPeers) > 0
 }
 
-// correctStatuses is that of locate.SpendScanner. It changes nothing without an external peer.
-func (s *spendSearch) correctStatuses(ctx context.Context, unpayable ...*contracts.PayoutView) error {
-	if len(unpayable) == 0 || !s.hasExternalPeers() {
-		return nil
-	}
-	if s.scanner == nil {
-		_, chain, err := s.syncChainReader(ctx, s.command.Name())
-		if err != nil {
-			return err
+// newSpendChecker returns a Checker that the caller must close.
+func (s *lendSession) newSpendChecker() *settlement.Checker {
+	checker := &settlement.Checker{Reader: s.reader, MaxFee: s.maxFee}
+	if s.hasExternalPeers() {
+		checker.OpenChain = func(ctx context.Context) (*chainreader.Reader, error) {
+			_, chain, err := s.syncChainReader(ctx, s.command.Name())
+			return chain, err
 		}
-		s.scanner = &locate.SpendScanner{Reader: s.reader, Chain: chain}
 	}
-	return s.scanner.CorrectStatuses(ctx, unpayable...)
+	return checker
 }
 
-func (s *spendSearch) close() {
-	if s.scanner != nil {
-		s.scanner.Chain.Stop()
-	}
-}
-
-// listPayouts returns the payouts from startIndex on, with each UNPAYABLE and UNPROVEN checked against the external chain.
-func (s *lendSession) listPayouts(ctx context.Context, startIndex uint64) (payouts []*contracts.PayoutView, _ error) {
-	var unpayable []*contracts.PayoutView
-	if err := s.reader.VisitPayouts(ctx, startIndex, func(_ uint64, payout contracts.PayoutView) {
-		if payouts = append(payouts, &payout); lend.PayoutStatus(payout.Status).HasOrphanedBlock() {
-			unpayable = append(unpayable, &payout)
-		}
+// listPayouts returns the payouts from startIndex on, with the statuses of settlement.Checker.
+func (s *lendSession) listPayouts(ctx context.Context, startIndex uint64) (payouts []*settlement.Payout, _ error) {
+	if err := s.reader.VisitPayouts(ctx, startIndex, func(_ uint64, view contracts.PayoutView) {
+		payouts = append(payouts, &settlement.Payout{PayoutView: view})
 	}); err != nil {
 		return nil, err
 	}
-	spends := spendSearch{lendSession: s}
-	defer spends.close()
-	if err := spends.correctStatuses(ctx, unpayable...); err != nil {
-		fmt.Fprintf(s.command.ErrOrStderr(), "Cannot search the external chain for the payments of unpayable payouts: %v.\n", err)
+	checker := s.newSpendChecker()
+	defer checker.Close()
+	err := checker.CorrectStatuses(ctx, payouts...)
+	if errors.Is(err, settlement.ErrScanFailed) {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %v.\n", err)
+		return payouts, nil
 	}
-	return payouts, nil
+	return payouts, err
 }

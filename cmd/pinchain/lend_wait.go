@@ -11,18 +11,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/client"
-	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/settlement"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 const (
 	lendPollInterval = 500 * time.Millisecond
-	// confirmationInterval bounds the rate of the transactions that a lying node can cause by reporting a payment
-	// or by estimating a refused claim.
-	confirmationInterval = 5 * time.Second
-	// unconfirmedPaymentTimeout bounds the wait for unreachable nodes, if all others report a payment.
-	unconfirmedPaymentTimeout = time.Minute
+	// failedClaimInterval bounds the rate of the transactions that a lying node can cause by estimating a refused claim.
+	failedClaimInterval = 5 * time.Second
 )
 
 // isFlagSet reports whether the verb has the Boolean flag name, and it is set.
@@ -57,7 +54,7 @@ func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (stri
 func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (receipt *types.Receipt, err error) {
 	hasFailedTransaction := false
 	err = s.pollProgress(ctx, func() (progress string, err error) {
-		if hasFailedTransaction && !concurrency.Sleep(ctx, confirmationInterval) {
+		if hasFailedTransaction && !concurrency.Sleep(ctx, failedClaimInterval) {
 			return "", fmt.Errorf("stopped waiting after a failed claim: %w", ctx.Err())
 		}
 		receipt, err = s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
@@ -92,70 +89,15 @@ func (s *lendSession) isCreditProven(ctx context.Context, account common.Address
 	return err == nil && !hasLostCredit
 }
 
-// confirmPayment returns an empty progress text if a verified receipt shows the payout as paid. A command without
-// a key needs the answers of more nodes than may lie. unpaidTime is the last time at which a node reported no payment.
-func (s *lendSession) confirmPayment(ctx context.Context, id bitcoin.OutputID, unpaidTime *time.Time) (progress string, err error) {
-	errUnpaid := errors.New("the payout is not paid")
-	checkPaid := func(ctx context.Context, reader *lend.Reader) (struct{}, error) {
-		payout, err := reader.GetEffectivePayout(ctx, id)
-		if err == nil && lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
-			err = errUnpaid
-		}
-		return struct{}{}, err
-	}
-	if s.client != nil {
-		_, err = checkPaid(ctx, s.client.NewVerifiedReader())
-	} else {
-		pollContext, cancel := context.WithTimeout(ctx, confirmationInterval)
-		defer cancel()
-		_, err = lend.CollectAnswers(pollContext, s.reader, checkPaid)
-	}
-	switch {
-	case errors.Is(err, errUnpaid):
-		*unpaidTime = time.Now()
-	case !errors.Is(err, lend.ErrUnconfirmed):
-		return "", err
-	case time.Since(*unpaidTime) > unconfirmedPaymentTimeout:
-		// The error omits the failures of the nodes, which would make it retryable.
-		return "", fmt.Errorf("the reported payment is not confirmed, because %w for %s: add an --rpc node", lend.ErrUnconfirmed, unconfirmedPaymentTimeout)
-	}
-	concurrency.Sleep(ctx, confirmationInterval)
-	return "one node reports the payment, which is not confirmed", nil
-}
-
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.
 func (s *lendSession) waitForPayment(ctx context.Context, args []string) error {
 	outpoint, err := lend.ParseOutpoint(args[0])
 	if err != nil {
 		return err
 	}
-	spends := spendSearch{lendSession: s}
-	defer spends.close()
-	unpaidTime := time.Now()
-	err = s.pollProgress(ctx, func() (string, error) {
-		payout, err := s.reader.PollPayout(ctx, outpoint)
-		if s.client != nil && lend.IsRevert(err, "UnknownDeposit", "UnknownPayout") {
-			return "the node has not reached the block of the receipt", nil
-		} else if err != nil {
-			return "", err
-		}
-		if lend.PayoutStatus(payout.Status) == lend.PayoutPaid {
-			return s.confirmPayment(ctx, bitcoin.NewOutputID(outpoint), &unpaidTime)
-		}
-		unpaidTime = time.Now()
-		switch lend.PayoutStatus(payout.Status) {
-		case lend.PayoutPending:
-			return fmt.Sprintf("block %d is not superfinal", payout.LocalHeight), nil
-		case lend.PayoutPayable:
-			return "the payout is superfinal, and the pin has not reached the custodian's payment", nil
-		}
-		if err := spends.correctStatuses(ctx, &payout); err != nil {
-			return "a reorg has removed the output's block, and the search for its payment failed: " + err.Error(), nil
-		} else if lend.PayoutStatus(payout.Status) != lend.PayoutPaid {
-			return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", nil
-		}
-		return "", nil
-	})
+	waiter := settlement.Waiter{Checker: s.newSpendChecker(), Outpoint: outpoint, Client: s.client}
+	defer waiter.Close()
+	err = s.pollProgress(ctx, func() (string, error) { return waiter.PollProgress(ctx) })
 	if err == nil {
 		s.printLine("The payout of %s is paid.", outpoint)
 	}

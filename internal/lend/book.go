@@ -91,7 +91,7 @@ func (r *Reader) listPositions(ctx context.Context, startIndex, count int) (posi
 	return positions, err
 }
 
-// VisitPositions calls visit with each position. Each page is read at the block that is then the latest.
+// VisitPositions calls visit with each position. Unless r is a snapshot, each page is read at the block that is then the latest.
 func (b *Book) VisitPositions(ctx context.Context, r *Reader, visit func(Position)) error {
 	return visitPositionPages(func(index int) ([]Position, error) { return b.ListPositions(ctx, r, index) }, visit)
 }

@@ -1,7 +1,7 @@
 // Package lend deploys and operates Dolmen Lend.
 //
 // Every write returns a receipt that was verified against the genesis file. Reads and revert
-// reasons are the statement of one node, except those of Client.NewVerifiedReader.
+// reasons are the statement of one node, except those of Reader.NewSnapshot and Client.NewVerifiedReader.
 // Deposit addresses are derived locally from the Deployment,
 // so a lying node cannot redirect a deposit.
 //
@@ -60,10 +60,14 @@ const (
 	PayoutPaid
 	PayoutUnpayable
 	PayoutUnproven
+	// The contract reports PayoutPaid for every spend. Package settlement replaces that with PayoutStolen if
+	// CheckSpend refuses the transaction, and with PayoutSpent if it cannot find it.
+	PayoutStolen
+	PayoutSpent
 )
 
 func (s PayoutStatus) String() string {
-	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable", "unproven")
+	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable", "unproven", "STOLEN", "spent")
 }
 
 // HasOrphanedBlock reports whether a reorg removed the block in which the contract last saw the output. Below

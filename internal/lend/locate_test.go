@@ -1,6 +1,7 @@
 package lend_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/locate"
+	"github.com/pinchain/pinchain/internal/lend/settlement"
 )
 
 func TestOldOutputWithAHighIndexIsFoundByItsTxid(t *testing.T) {
@@ -53,10 +55,13 @@ func TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne(t *testing.T) {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), id, payeeScript))
 	}
 	f.reorganizeChain(moved.parent)
-	f.MineBlocks(lendtest.SpentWindow+1, moved.MsgTx, moved.newSpend(0))
+	f.MineBlocks(lendtest.SpentWindow+1, moved.MsgTx, lend.BuildPayment(moved.getOutpoint(0), wire.NewTxOut(coin-350, payeeScript)))
 	payouts, err := f.operator.ListPayouts(t.Context(), 0)
 	require.NoError(t, err)
-	scanner := locate.SpendScanner{Reader: f.operator.Reader, Chain: readertest.StartReader(t, f.External, f.Pin).Reader}
-	require.NoError(t, scanner.CorrectStatuses(t.Context(), &payouts[0], &payouts[1]))
-	require.Equal(t, []uint8{uint8(lend.PayoutPaid), uint8(lend.PayoutUnproven)}, []uint8{payouts[0].Status, payouts[1].Status})
+	checker := settlement.Checker{Reader: f.operator.Reader, MaxFee: lend.DefaultMaxFee, OpenChain: func(context.Context) (*chainreader.Reader, error) {
+		return readertest.StartReader(t, f.External, f.Pin).Reader, nil
+	}}
+	checked := []*settlement.Payout{{PayoutView: payouts[0]}, {PayoutView: payouts[1]}}
+	require.NoError(t, checker.CorrectStatuses(t.Context(), checked...))
+	require.Equal(t, []lend.PayoutStatus{lend.PayoutPaid, lend.PayoutUnproven}, []lend.PayoutStatus{checked[0].GetStatus(), checked[1].GetStatus()})
 }

@@ -69,11 +69,16 @@ func (p *nodePoll[Result]) startRequests(ctx context.Context, count int) {
 	}
 }
 
+// isNodeFailure reports whether err means that a node could not answer.
+func isNodeFailure(err error) bool {
+	return client.IsRetryable(err) || client.IsPruned(err) || errors.Is(err, errNodeBehind) || errors.Is(err, client.ErrWrongNetwork)
+}
+
 func (p *nodePoll[Result]) addReply(reply nodeReply[Result]) {
 	switch err := reply.err; {
 	case err == nil:
 		p.results = append(p.results, reply.result)
-	case client.IsRetryable(err), client.IsPruned(err), errors.Is(err, errNodeBehind), errors.Is(err, client.ErrWrongNetwork):
+	case isNodeFailure(err):
 		p.failures = append(p.failures, err)
 	default:
 		p.refusals = append(p.refusals, err)

@@ -26,6 +26,22 @@ func (r *Reader) GetReorg(ctx context.Context, index uint64) (contracts.IExterna
 	return readContract(ctx, r.node, system.Address, externalBinding.PackGetReorg(index), externalBinding.UnpackGetReorg)
 }
 
+// FindLowestFork returns the lowest fork point of the reorgs from the block at localHeight on, or else the height of the pin.
+func (r *Reader) FindLowestFork(ctx context.Context, localHeight uint64) (bitcoin.Height, error) {
+	pin, err := r.GetPin(ctx)
+	forkHeight := pin.Height
+	for count := pin.ReorgCount; count > 0; count-- {
+		reorg, err := r.GetReorg(ctx, count-1)
+		if err != nil {
+			return 0, err
+		} else if reorg.LocalHeight < localHeight {
+			break
+		}
+		forkHeight = min(forkHeight, reorg.ForkHeight)
+	}
+	return bitcoin.Height(forkHeight), err
+}
+
 // GetConfirmations returns the confirmations of txid at the pin, or 0 if all of its outputs are absent.
 func (r *Reader) GetConfirmations(ctx context.Context, txid chainhash.Hash) (uint32, error) {
 	result, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetConfirmations(bitcoin.ToDisplayOrder(txid)), externalBinding.UnpackGetConfirmations)

@@ -1,6 +1,9 @@
 package lend
 
 import (
+	"context"
+	"slices"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -34,4 +37,39 @@ func BuildPayment(deposit wire.OutPoint, outputs ...*wire.TxOut) *wire.MsgTx {
 func GetSuccessor(migration contracts.PayoutView) wire.OutPoint {
 	output := wire.NewTxOut(int64(migration.PayeeValue), migration.PayeeScript)
 	return wire.OutPoint{Hash: BuildPayment(GetOutpoint(migration.Deposit), output).TxHash()}
+}
+
+// FindPinnedPayment returns the transaction of BuildPayment's form that pays payout and has an output at the pin, or nil.
+// The fee determines the txid, so it tries each fee that CheckSpend accepts, lowest first.
+func (r *Reader) FindPinnedPayment(ctx context.Context, payout contracts.PayoutView, maxFee uint64) (*wire.MsgTx, error) {
+	lastDeduction := int64(min(maxFee, payout.Deposit.Value))
+	for deduction := int64(0); deduction <= lastDeduction; {
+		var payments []*wire.MsgTx
+		var outpoints []wire.OutPoint
+		for ; deduction <= lastDeduction && len(payments) < outputBatchLength-1; deduction++ {
+			for _, payment := range listCandidatePayments(payout, deduction, maxFee) {
+				payments, outpoints = append(payments, payment), append(outpoints, wire.OutPoint{Hash: payment.TxHash()})
+			}
+		}
+		pinned, err := r.filterPinnedOutputs(ctx, outpoints)
+		if err != nil {
+			return nil, err
+		} else if len(pinned) > 0 {
+			return payments[slices.Index(outpoints, pinned[0])], nil
+		}
+	}
+	return nil, nil
+}
+
+// listCandidatePayments returns the at most two valid payments of payout whose first output is deduction below its share.
+func listCandidatePayments(payout contracts.PayoutView, deduction int64, maxFee uint64) []*wire.MsgTx {
+	outpoint, order := GetOutpoint(payout.Deposit), NewPayoutOrder(payout)
+	payments := []*wire.MsgTx{BuildPayment(outpoint, wire.NewTxOut(int64(payout.PayeeValue)-deduction, payout.PayeeScript))}
+	if payout.SurplusValue >= MinOutputValue {
+		payments[0].AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
+		payments = append(payments, BuildPayment(outpoint, wire.NewTxOut(int64(payout.SurplusValue)-deduction, payout.SurplusScript)))
+	}
+	return slices.DeleteFunc(payments, func(payment *wire.MsgTx) bool {
+		return CheckSpend(payment, &order, payout.SurplusScript, maxFee) != nil
+	})
 }

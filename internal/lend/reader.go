@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
@@ -82,30 +81,6 @@ func (r *Reader) GetPayoutCount(ctx context.Context) (uint64, error) {
 	return count.Uint64(), nil
 }
 
-// PollPayout asks all nodes for the effective payout of outpoint, and returns the answer with the most frequent status. A tie
-// favors PAID, so a node can neither hide a payment nor outvote the others; the result still needs a confirmation.
-func (r *Reader) PollPayout(ctx context.Context, outpoint wire.OutPoint) (contracts.PayoutView, error) {
-	deployment := r.Deployment
-	views, err := pollNodes(ctx, r.node, func(ctx context.Context, node Node) (contracts.PayoutView, error) {
-		reader := NewReader(node, deployment)
-		deposit, err := reader.GetDeposit(ctx, outpoint)
-		if err != nil {
-			return contracts.PayoutView{}, err
-		}
-		view, err := reader.GetEffectivePayout(ctx, deposit.OutputId)
-		view.Deposit = deposit
-		return view, err
-	})
-	if err != nil {
-		return contracts.PayoutView{}, err
-	}
-	scoreByStatus := map[uint8]int{uint8(PayoutPaid): 1}
-	for _, view := range views {
-		scoreByStatus[view.Status] += 2
-	}
-	return slices.MaxFunc(views, func(a, b contracts.PayoutView) int { return scoreByStatus[a.Status] - scoreByStatus[b.Status] }), nil
-}
-
 // ListPayouts returns the payouts from startIndex on. The last page is shorter than PayoutPageLength.
 func (r *Reader) ListPayouts(ctx context.Context, startIndex uint64) ([]contracts.PayoutView, error) {
 	return readContract(ctx, r.node, r.Deployment.Lend, packListPayouts(startIndex), unpackListPayouts)
@@ -137,16 +112,21 @@ func (r *Reader) VisitPayouts(ctx context.Context, startIndex uint64, visit func
 	}
 }
 
-// IsPayoutBlockPinned reports whether the pinned chain has the block that the contract recorded for
-// the output of a payout. If not, the payout needs RefreshPayout. No view of version 1 returns that
-// block, so it is read from storage, whose layout no upgrade changes.
-func (r *Reader) IsPayoutBlockPinned(ctx context.Context, id bitcoin.OutputID) (bool, error) {
+// GetPayoutBlockHash returns the block that the contract recorded for the output of a payout. No view of
+// version 1 returns it, so it is read from storage, whose layout no upgrade changes.
+func (r *Reader) GetPayoutBlockHash(ctx context.Context, id bitcoin.OutputID) (common.Hash, error) {
 	slot := crypto.Keccak256Hash(id[:], common.Hash{31: payoutsSlot}.Bytes()).Big()
 	word, err := r.node.StorageAt(ctx, r.Deployment.Lend, common.BigToHash(slot.Add(slot, common.Big1)), nil)
+	return common.BytesToHash(word), err
+}
+
+// IsPayoutBlockPinned reports whether the pinned chain has the block of GetPayoutBlockHash. If not, the payout needs RefreshPayout.
+func (r *Reader) IsPayoutBlockPinned(ctx context.Context, id bitcoin.OutputID) (bool, error) {
+	hash, err := r.GetPayoutBlockHash(ctx, id)
 	if err != nil {
 		return false, err
 	}
-	return readContract(ctx, r.node, system.Address, externalBinding.PackIsOnPinnedChain(common.BytesToHash(word)), externalBinding.UnpackIsOnPinnedChain)
+	return readContract(ctx, r.node, system.Address, externalBinding.PackIsOnPinnedChain(hash), externalBinding.UnpackIsOnPinnedChain)
 }
 
 // GetPin returns the pin as the contract sees it.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -110,7 +111,7 @@ func (r *Reader) GetEffectivePayout(ctx context.Context, id bitcoin.OutputID) (c
 	return payout, errors.Join(err, listErr)
 }
 
-// CountUnpaidPayouts counts, by key version, those of payouts that may still need a payment. Copies count once, and the
+// CountUnpaidPayouts counts, by key version, those of payouts that are stolen or may still need a payment. Copies count once, and the
 // payouts of an orphaned version not at all while another version has taken over.
 func (r *Reader) CountUnpaidPayouts(ctx context.Context, payouts []*contracts.PayoutView) (map[uint8]int, error) {
 	isOrphaned := func(payout *contracts.PayoutView) bool { return PayoutStatus(payout.Status).HasOrphanedBlock() }
@@ -140,7 +141,7 @@ func (r *Reader) CountUnpaidPayouts(ctx context.Context, payouts []*contracts.Pa
 	}
 	counts, isCounted := make(map[uint8]int), make(map[copyKey]bool)
 	for index, payout := range payouts {
-		key, isUnpaid := copyKey{credits[index].CreditedId, payout.Deposit.KeyVersion}, PayoutStatus(payout.Status) != PayoutPaid
+		key, isUnpaid := copyKey{credits[index].CreditedId, payout.Deposit.KeyVersion}, !slices.Contains([]PayoutStatus{PayoutPaid, PayoutSpent}, PayoutStatus(payout.Status))
 		switch {
 		case !isOrphaned(payout) || key.creditedID == bitcoin.OutputID{}:
 		case hasPinnedCopy[key.creditedID]:

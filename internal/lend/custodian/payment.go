@@ -25,7 +25,7 @@ type FeePolicy struct {
 }
 
 // DefaultFeePolicy returns the defaults of `pinchain custodian`.
-func DefaultFeePolicy() FeePolicy { return FeePolicy{MinFeeRate: 2, MaxFee: 50_000} }
+func DefaultFeePolicy() FeePolicy { return FeePolicy{MinFeeRate: 2, MaxFee: lend.DefaultMaxFee} }
 
 func (p FeePolicy) validate() error {
 	if p.MaxFee < paymentVirtualBytes || p.MaxFee > btcutil.SatoshiPerBitcoin {

@@ -26,8 +26,8 @@ import (
 // SpentWindow is short, so that tests can mine past it.
 const SpentWindow = 20
 
-// Node is a lend.Node that executes each transaction in a block of its own, and answers every read
-// at the head. It builds no receipt proofs. Only the test's goroutine may use it.
+// Node is a lend.Node that executes each transaction in a block of its own, and answers calls
+// at the requested height. It builds no receipt proofs. Only the test's goroutine may use it.
 type Node struct {
 	*executiontest.Harness
 	// Pin is the pin of the head.
@@ -54,9 +54,21 @@ func NewNode(t testing.TB) *Node {
 // Verifier implements lend.Node.
 func (n *Node) Verifier() *client.Verifier { return n.verifier }
 
+// resolveHeight takes nil for the head.
+func (n *Node) resolveHeight(height *big.Int) protocol.Height {
+	if height == nil {
+		return n.Chain.Head().Load().Height()
+	}
+	return protocol.Height(height.Uint64())
+}
+
 // CallContract implements lend.Node.
-func (n *Node) CallContract(ctx context.Context, message ethereum.CallMsg, _ *big.Int) ([]byte, error) {
-	output, err := n.GetHeadState().Call(ctx, message)
+func (n *Node) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	state, err := n.Chain.GetState(n.resolveHeight(height))
+	if err != nil {
+		return nil, err
+	}
+	output, err := state.Call(ctx, message)
 	return output, convertToRPCError(err)
 }
 

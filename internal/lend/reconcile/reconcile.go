@@ -1,4 +1,4 @@
-// Package reconcile compares the loan book that a node reports with the external chain, which it
+// Package reconcile compares the loan book that the nodes report with the external chain, which it
 // reads over its own connection. Unlike the contract, it sees whom a spend of a deposit paid.
 package reconcile
 
@@ -75,7 +75,7 @@ type Config struct {
 	Chain   *chainreader.Reader
 	// Accounts lists accounts whose deposit addresses are scanned beside those of the loan book.
 	Accounts []common.Address
-	// MaxFee is the most by which the payees of a payout may together receive less than its value.
+	// MaxFee is that of lend.CheckSpend.
 	MaxFee uint64
 	// OverdueBlocks has the meaning of lend.OverdueBlocks.
 	OverdueBlocks uint32
@@ -102,6 +102,7 @@ type comparison struct {
 // CompareOutputs scans the external chain and compares each output with the loan book.
 func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	book := lend.NewBook(config.Accounts)
+	config.Reader = config.Reader.NewSnapshot()
 	s, err := newScanner(ctx, config, book)
 	if err != nil {
 		return Report{}, err
@@ -113,6 +114,7 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	config.Reader = config.Reader.NewSnapshot() // The scan may have seen payments of later payouts.
 	for outpoint := range s.credits {
 		if _, isFound := s.outputs[outpoint]; !isFound {
 			s.outputs[outpoint] = nil
@@ -138,7 +140,7 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 // output of an unmined migration, whose coins the entry of its input has.
 func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, found *output) (_ *Entry, err error) {
 	deposit, isCredited := c.credits[outpoint]
-	if !isCredited || found == nil || found.spend != nil {
+	if !isCredited || found == nil || (found.spend != nil && !lend.DepositState(deposit.State).HasPayout()) {
 		// This read follows the scan, so the payout of every payment that the scan saw is in the book.
 		deposit, err = c.Reader.GetDeposit(ctx, outpoint)
 	}
@@ -200,9 +202,12 @@ func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.
 }
 
 func (c comparison) classifyPayout(ctx context.Context, deposit contracts.DepositView, found *output) (Result, error) {
-	payout, err := c.Reader.GetPayout(ctx, deposit.OutputId)
-	if err != nil {
-		return 0, err
+	payout, isListed := c.payouts[deposit.OutputId]
+	if !isListed {
+		var err error
+		if payout, err = c.Reader.GetPayout(ctx, deposit.OutputId); err != nil {
+			return 0, err
+		}
 	}
 	if found.spend != nil {
 		return c.classifyPayment(payout, found.spend), nil
@@ -228,26 +233,13 @@ func (c comparison) findWaitStart(ctx context.Context, localHeight uint64) (bitc
 	return bitcoin.Height(pin.Height), err
 }
 
-// classifyPayment requires a single input, or else one output could count for several payouts.
 func (c Config) classifyPayment(payout contracts.PayoutView, spend *wire.MsgTx) Result {
-	if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
-		if spend.TxHash() == lend.GetSuccessor(payout).Hash {
-			return Migrated
-		}
+	switch {
+	case lend.CheckSpend(spend, new(lend.NewPayoutOrder(payout)), payout.SurplusScript, c.MaxFee) != nil:
 		return Mispaid
+	case lend.DepositState(payout.Deposit.State) == lend.DepositMigrated:
+		return Migrated
+	default:
+		return Paid
 	}
-	owedByScript := map[string]uint64{string(payout.PayeeScript): payout.PayeeValue}
-	owedByScript[string(payout.SurplusScript)] += payout.SurplusValue
-	unpaidValue := payout.Deposit.Value
-	for _, paid := range spend.TxOut {
-		if uint64(paid.Value) > owedByScript[string(paid.PkScript)] {
-			return Mispaid
-		}
-		owedByScript[string(paid.PkScript)] -= uint64(paid.Value)
-		unpaidValue -= uint64(paid.Value)
-	}
-	if len(spend.TxIn) != 1 || unpaidValue > c.MaxFee {
-		return Mispaid
-	}
-	return Paid
 }

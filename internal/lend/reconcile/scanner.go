@@ -30,6 +30,8 @@ type output struct {
 type scanner struct {
 	// credits holds each deposit as it was before the scan.
 	credits map[wire.OutPoint]contracts.DepositView
+	// payouts holds each payout from before the scan. Its terms never change.
+	payouts map[bitcoin.OutputID]contracts.PayoutView
 	// isSuccessor holds the outputs of migrations.
 	isSuccessor     map[wire.OutPoint]bool
 	accountByScript map[string]common.Address
@@ -46,7 +48,7 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 	}
 	s := &scanner{
 		credits: make(map[wire.OutPoint]contracts.DepositView), isSuccessor: make(map[wire.OutPoint]bool), accountByScript: make(map[string]common.Address),
-		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network),
+		outputs: make(map[wire.OutPoint]*output), anchors: verify.New(config.Network), payouts: make(map[bitcoin.OutputID]contracts.PayoutView),
 	}
 	addAccount := func(account common.Address, deposits ...contracts.DepositView) {
 		for _, scheme := range schemes {
@@ -59,12 +61,12 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 	for _, account := range config.Accounts {
 		addAccount(account)
 	}
-	// Positions are read first, because a deposit only moves from a position to a payout.
 	if err := book.VisitPositions(ctx, config.Reader, func(position lend.Position) { addAccount(position.Account, position.Deposits...) }); err != nil {
 		return nil, fmt.Errorf("list the positions: %w", err)
 	}
 	if err := config.Reader.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
 		addAccount(payout.Deposit.Account, payout.Deposit)
+		s.payouts[payout.Deposit.OutputId] = payout
 		if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
 			s.isSuccessor[lend.GetSuccessor(payout)] = true
 		}

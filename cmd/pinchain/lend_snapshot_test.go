@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"math/big"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// runAtNodes returns the standard output of a command whose --rpc nodes are members.
+func (f *lendFixture) runAtNodes(commandLine string, members ...lend.Node) (string, error) {
+	mutex := new(sync.Mutex)
+	defer mutex.Unlock()
+	defer mutex.Lock() // waits for a running request
+	var serialized []lend.Node
+	for _, member := range members {
+		serialized = append(serialized, serializedNode{member, mutex})
+	}
+	command := newLendCommand(func(context.Context, []string, string) (lendNode, error) {
+		return groupConnection{lend.NewNodeGroup(serialized...), f}, nil
+	})
+	var output strings.Builder
+	command.SetOut(&output)
+	command.SilenceUsage, command.SilenceErrors = true, true
+	command.SetArgs(append([]string{"--dir", string(f.directory)}, strings.Fields(commandLine)...))
+	err := command.ExecuteContext(f.t.Context())
+	return output.String(), err
+}
+
+// staleNode answers every read from the block at height. It also reports that height, unless reportedHeight is set.
+type staleNode struct {
+	lend.Node
+	height, reportedHeight *big.Int
+}
+
+func (n staleNode) CallContract(ctx context.Context, message ethereum.CallMsg, _ *big.Int) ([]byte, error) {
+	return n.Node.CallContract(ctx, message, n.height)
+}
+
+func (n staleNode) HeaderByNumber(context.Context, *big.Int) (*types.Header, error) {
+	if n.reportedHeight != nil {
+		return &types.Header{Number: n.reportedHeight}, nil
+	}
+	return &types.Header{Number: n.height}, nil
+}
+
+func (f *lendFixture) getHeight() *big.Int { return big.NewInt(int64(f.GetHeadPayload().Height)) }
+
+func TestOneNodeCannotChooseTheOutputOfAQuery(t *testing.T) {
+	f := newLendFixture(t)
+	oldHeight := f.getHeight()
+	held := f.creditDeposit()
+	f.requireOutput("borrow 100", "Borrowed")
+	f.payRelease()
+	peerFlags := f.startExternalPeer()
+	for _, commandLine := range []string{
+		"status", "balance", "position", "positions", "payouts", "keys", "output " + held.String(), "find --blocks 0", "reconcile" + peerFlags,
+	} {
+		expected, err := f.runAtNodes(commandLine, f)
+		require.NoError(t, err)
+		for _, reportedHeight := range []*big.Int{nil, f.getHeight(), big.NewInt(1 << 40)} {
+			actual, err := f.runAtNodes(commandLine, staleNode{f, oldHeight, reportedHeight}, f, f, f)
+			require.NoError(t, err, commandLine)
+			require.Equal(t, expected, actual, commandLine)
+		}
+		output, err := f.runAtNodes(commandLine, staleNode{Node: f, height: oldHeight}, f)
+		require.ErrorIs(t, err, lend.ErrUnconfirmed, commandLine)
+		require.Empty(t, output, commandLine)
+	}
+}
+
+func TestQueryOfAContractAddressNeedsEqualDescriptions(t *testing.T) {
+	f := newLendFixture(t)
+	deployment, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(t, err)
+	liar := lyingNode{lendFixture: f, viewName: "getToken", word: common.Hash{31: 1}}
+	_, err = f.runAtNodes("balance --contract "+deployment.Lend.Hex(), liar, f)
+	require.ErrorIs(t, err, lend.ErrUnconfirmed)
+}
+
+// advancingNode calls advanceChain after it has answered `paused`, the first view of `lend status`.
+type advancingNode struct {
+	lend.Node
+	advanceChain func()
+}
+
+func (n advancingNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	output, err := n.Node.CallContract(ctx, message, height)
+	if string(message.Data) == string(contracts.NewDolmenLend().PackPaused()) {
+		n.advanceChain()
+	}
+	return output, err
+}
+
+func TestQueryReadsAtOneHeight(t *testing.T) {
+	f := newLendFixture(t)
+	output, err := f.runAtNodes("status", advancingNode{f, func() {
+		f.requireOutput("pause", "Paused")
+		f.requireOutput("withdraw 1", "PoolWithdrawn")
+	}})
+	require.NoError(t, err)
+	require.Regexp(t, `paused: +false\npool: +100000 DUSD`, output)
+}
