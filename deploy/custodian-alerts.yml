@@ -11,6 +11,27 @@ groups:
           summary: The custodian does not answer scrapes.
           runbook: docs/custodian.md#monitoring
 
+      - alert: CustodianDepositStolen
+        expr: pinchain_custodian_stolen_deposits > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A deposit was spent by a transaction that pays no payout. A custodian key is probably compromised.
+          runbook: docs/custodian.md#thefts
+
+      - alert: CustodianStatusStale
+        expr: pinchain_custodian_status_age_seconds > 600
+        labels: { severity: warning }
+        annotations:
+          summary: No round has ended for 10 minutes, so the other metrics are out of date.
+          runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianContractOutdated
+        expr: min_over_time(pinchain_custodian_contract_version[5m]) < pinchain_custodian_program_contract_version
+        labels: { severity: warning }
+        annotations:
+          summary: The contract lacks the fixes of this program's version. Run `pinchain lend upgrade`.
+          runbook: docs/dolmen-lend.md#contract-versions
+
       - alert: CustodianPayoutsOverdue
         expr: max_over_time(pinchain_custodian_overdue_payouts[5m]) > 0
         labels: { severity: critical }

@@ -6,6 +6,10 @@ tests:
     interval: 15s
     input_series:
       - { series: 'up{job="pinchain-custodian"}', values: 1x60 }
+      - { series: pinchain_custodian_stolen_deposits, values: 0x60 }
+      - { series: pinchain_custodian_status_age_seconds, values: 40x60 }
+      - { series: pinchain_custodian_contract_version, values: 3x60 }
+      - { series: pinchain_custodian_program_contract_version, values: 3x60 }
       - { series: pinchain_custodian_overdue_payouts, values: 0x60 }
       - { series: pinchain_custodian_price_age_seconds, values: 600x60 }
       - { series: pinchain_custodian_max_price_age_seconds, values: 3600x60 }
@@ -24,6 +28,10 @@ tests:
     interval: 15s
     input_series:
       - { series: 'up{job="pinchain-custodian"}', values: 0x60 }
+      - { series: pinchain_custodian_stolen_deposits, values: 1x60 }
+      - { series: pinchain_custodian_status_age_seconds, values: 601x60 }
+      - { series: pinchain_custodian_contract_version, values: 2x60 }
+      - { series: pinchain_custodian_program_contract_version, values: 3x60 }
       - { series: pinchain_custodian_overdue_payouts, values: 1x60 }
       - { series: pinchain_custodian_price_age_seconds, values: 3300x60 }
       - { series: pinchain_custodian_max_price_age_seconds, values: 3600x60 }
@@ -48,3 +56,6 @@ tests:
           - { labels: '{alertname="CustodianPinStale"}', value: 1 }
           - { labels: '{alertname="CustodianExternalTipStale"}', value: 1 }
           - { labels: '{alertname="CustodianGasLow"}', value: 1 }
+          - { labels: '{alertname="CustodianDepositStolen"}', value: 1 }
+          - { labels: '{alertname="CustodianStatusStale"}', value: 1 }
+          - { labels: '{alertname="CustodianContractOutdated"}', value: 1 }

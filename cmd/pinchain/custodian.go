@@ -26,6 +26,7 @@ type custodianFlags struct {
 	deploymentPath, metricsAddress string
 	trustedBlock                   string
 	keyPaths, signerFlags          []string
+	acknowledgedThefts             []string
 	config                         custodian.Config
 }
 
@@ -70,6 +71,7 @@ func newCustodianCommand() *cobra.Command {
 	flags.StringVar(&f.config.AccountsPath, "accounts", "", "file of the accounts whose deposits are claimed, one on each line (default: the devnet's, or none with --deployment)")
 	flags.StringVar(&f.config.Directory, "data-dir", "", "directory of the state file (default: DIR/custodian)")
 	flags.StringVar(&f.trustedBlock, "trusted-block", "", "HEIGHT:HASH of a recent block from a node that you trust; replaces the headers below it if every node has pruned them")
+	flags.StringArrayVar(&f.acknowledgedThefts, "acknowledge-theft", nil, "TXID:VOUT of a stolen deposit that /healthz and the metrics no longer report; repeatable")
 	flags.Int64Var(&f.config.Fees.MinFeeRate, "min-fee-rate", f.config.Fees.MinFeeRate, "first fee of a payment, in satoshis per virtual byte")
 	flags.Int64Var(&f.config.Fees.MaxFee, "max-fee", f.config.Fees.MaxFee, "highest fee of a payment, in satoshis")
 	return command
@@ -91,6 +93,9 @@ func (f *custodianFlags) completeConfig() (err error) {
 	}
 	if err := cmp.Or(f.loadSigners(), f.parseTrustedBlock()); err != nil {
 		return err
+	}
+	if config.AcknowledgedThefts, err = lend.ParseOutpoints(f.acknowledgedThefts); err != nil {
+		return fmt.Errorf("--acknowledge-theft: %w", err)
 	}
 	config.Network, err = protocol.LoadNetwork(f.getGenesisPath())
 	return err

@@ -94,8 +94,19 @@ func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.C
 		if err != nil && (!errors.Is(err, lend.ErrRecordOutdated) || slices.Contains(verbsOfNewestKey, s.command.Name())) {
 			return err
 		}
+		s.warnOfOutdatedContract(ctx)
 		return action(ctx, args)
 	})
+}
+
+// warnOfOutdatedContract ignores a failed read, which the verb's own reads report.
+func (s *lendSession) warnOfOutdatedContract(ctx context.Context) {
+	if s.command.Name() == "upgrade" {
+		return
+	}
+	if err := s.reader.CheckProgramVersion(ctx); errors.Is(err, lend.ErrContractOutdated) {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: %v.\n", err)
+	}
 }
 
 // newConnectedVerb is newVerb without the deployment.

@@ -33,6 +33,7 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role")
 	upgrade := s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.upgradeContract)
 	upgrade.Flags().StringVar(&s.accountsPath, "accounts", "", "file of all accounts; needed to upgrade version 1 through a pruned node")
+	upgrade.Flags().StringArray("ignore-payout", nil, "OUTPUT whose payout can never settle, such as a stolen one, and must not prevent the upgrade; repeatable")
 	return []*cobra.Command{
 		deploy,
 		configure,
@@ -65,11 +66,21 @@ func (s *lendSession) setPrice(ctx context.Context, args []string) (*types.Recei
 }
 
 func (s *lendSession) upgradeContract(ctx context.Context, _ []string) (*types.Receipt, error) {
-	if s.accountsPath == "" {
-		return s.client.UpgradeContract(ctx)
-	}
-	accounts, err := lend.LoadAccounts(s.accountsPath)
+	texts, err := s.command.Flags().GetStringArray("ignore-payout")
 	if err != nil {
+		return nil, err
+	}
+	ignoredOutputs, err := lend.ParseOutpoints(texts)
+	if err != nil {
+		return nil, fmt.Errorf("--ignore-payout: %w", err)
+	}
+	var accounts []common.Address
+	if s.accountsPath != "" {
+		if accounts, err = lend.LoadAccounts(s.accountsPath); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.client.CheckUpgradable(ctx, ignoredOutputs...); err != nil {
 		return nil, err
 	}
 	return s.client.UpgradeContract(ctx, accounts...)

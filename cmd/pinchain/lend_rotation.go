@@ -46,13 +46,13 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 		return nil, fmt.Errorf("key version %d is the newest: run add-custodian-key first", keyVersion)
 	}
 	if !s.isFlagSet("force") && !s.isFlagSet("undo") {
-		count, err := s.client.NewVerifiedReader().CountUncreditedSurpluses(ctx, schemes[keyVersion])
+		seizedIDs, err := s.client.NewVerifiedReader().ListUncreditedSurpluses(ctx, schemes[keyVersion])
 		if err != nil {
 			return nil, err
 		}
-		if count > 0 {
+		if len(seizedIDs) > 0 {
 			return nil, fmt.Errorf("%d liquidations owe a surplus to key version %d that is not credited yet: "+
-				"wait until each is paid and claimed, or released if it is below min-deposit, or give --force", count, keyVersion)
+				"wait until each is paid and claimed, or released if it is below min-deposit, or give --force", len(seizedIDs), keyVersion)
 		}
 	}
 	return s.client.SetKeyRetired(ctx, keyVersion, !s.isFlagSet("undo"))

@@ -31,8 +31,10 @@ type lendFixture struct {
 	verifier  *client.Verifier
 }
 
-func newLendFixture(t *testing.T) *lendFixture {
-	f := &lendFixture{lendtest.NewNode(t), t, layout.Directory(t.TempDir()), nil}
+func newLendFixture(t *testing.T) *lendFixture { return newLendFixtureAtNode(t, lendtest.NewNode(t)) }
+
+func newLendFixtureAtNode(t *testing.T, node *lendtest.Node) *lendFixture {
+	f := &lendFixture{node, t, layout.Directory(t.TempDir()), nil}
 	require.NoError(t, f.directory.WriteEndpoints([]string{"unused"}, nil))
 	require.NoError(t, os.Mkdir(filepath.Dir(f.directory.AccountKeyPath("0")), 0o700))
 	for index, name := range []string{layout.OperatorAccount, "0", "1"} {
@@ -64,7 +66,8 @@ func (f *lendFixture) requireOutput(commandLine, expected string) string {
 
 // payDepositAddress mines a deposit of one coin for account 0, and returns it as TXID:VOUT.
 func (f *lendFixture) payDepositAddress(confirmations int) string {
-	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
+	words := strings.Fields(f.requireOutput("address", "bcrt1q")) // A warning can precede the address.
+	script, err := lend.ParseExternalAddress(words[len(words)-1], f.External.Params)
 	require.NoError(f.t, err)
 	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(100_000_000, script))
 	f.MineBlocks(confirmations, payment)

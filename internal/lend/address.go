@@ -48,3 +48,15 @@ func ParseOutpoint(text string) (wire.OutPoint, error) {
 	}
 	return wire.OutPoint{Hash: *txid, Index: uint32(vout)}, nil
 }
+
+// ParseOutpoints is ParseOutpoint for each of texts.
+func ParseOutpoints(texts []string) (outpoints []wire.OutPoint, _ error) {
+	for _, text := range texts {
+		outpoint, err := ParseOutpoint(text)
+		if err != nil {
+			return nil, err
+		}
+		outpoints = append(outpoints, outpoint)
+	}
+	return outpoints, nil
+}

@@ -150,10 +150,19 @@ func GetPaymentVersion(payment *wire.MsgTx) contracts.PaymentVersion {
 func (c *Client) RegisterPayments(ctx context.Context, versions ...contracts.PaymentVersion) (isRegistered bool, _ error) {
 	_, err := c.sendToLend(ctx, lendBinding.PackRegisterPayments(versions))
 	if IsRevert(err, "") {
-		// An empty list writes nothing, so this static call fails only if the function is missing.
-		if _, _, probeErr := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackRegisterPayments(nil)); IsVerifiedRevert(probeErr, "") {
+		if canRegister, probeErr := c.canRegisterPayments(ctx); !canRegister && probeErr == nil {
 			return false, nil
 		}
+	}
+	return err == nil, err
+}
+
+// canRegisterPayments reports whether a verified receipt shows the code of PaymentRegistrationVersion or later.
+func (c *Client) canRegisterPayments(ctx context.Context) (bool, error) {
+	// An empty list writes nothing, so this static call fails only if the function is missing.
+	_, _, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackRegisterPayments(nil))
+	if IsVerifiedRevert(err, "") {
+		return false, nil
 	}
 	return err == nil, err
 }

@@ -11,10 +11,10 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/custodian"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // Under contract version 2, registerPayment only builds a version. No custodian registers it after the upgrade.
+// upgradeContract omits CheckUpgradable, as earlier programs and `lend upgrade --ignore-payout` do.
 
 func newVersion2Fixture(t *testing.T) *fixture {
 	t.Parallel()
@@ -123,21 +123,19 @@ func TestThirdVersionReplacesOneOfTwoCreditsOfVersion2(t *testing.T) {
 	}
 }
 
-func TestThirdVersionCopiesThePayoutOfTheLaterCreditOfVersion2(t *testing.T) {
+// After an upgrade, a third version would replace only the first credit, and leave the liquidator of the second unpaid.
+func TestUpgradeWaitsForThePayoutOfTheLaterCreditOfVersion2(t *testing.T) {
 	f := newVersion2Fixture(t)
 	id := f.creditDeposits(coin).getID(0)
 	f.seizeCollateral(id)
-	first, second, third := f.registerPayment(id, 350), f.registerPayment(id, 700), f.registerPayment(id, 500)
+	first, second := f.registerPayment(id, 350), f.registerPayment(id, 700)
 	f.creditOutput(first, 1)
 	f.reorganizeChain(first.parent, second.MsgTx)
 	f.requireSuccess(f.claimDeposit(f.borrower, second.getOutpoint(1)))
 	f.seizeCollateral(second.getID(1))
-	f.upgradeContract()
-	f.reorganizeChain(first.parent, third.MsgTx)
-	receipt := f.requireSuccess(f.claimDeposit(f.borrower, third.getOutpoint(1)))
-	knownbug.ExpectFailure(t, "DepositSeized events", func(t testing.TB) {
-		require.Len(t, listEvents(receipt, binding.UnpackDepositSeizedEvent), 1, "DepositSeized events")
-	})
+	require.ErrorIs(t, f.operator.CheckUpgradable(t.Context()), lend.ErrUnsettled)
+	f.MineBlocks(lend.SettlementDepth)
+	require.ErrorContains(t, f.operator.CheckUpgradable(t.Context()), second.getOutpoint(1).String()+": it is pending")
 }
 
 // releaseManyDeposits orders more payouts to one deposit address than a transaction can compare, and returns the last deposits.
@@ -216,11 +214,4 @@ func (f *fixture) claimVersionWithFee(fee int64) *types.Receipt {
 
 func TestUnregisteredVersionWithTheDefaultMaxFeeIsCreditedOnce(t *testing.T) {
 	requireOneEvent(t, newVersion2Fixture(t).claimVersionWithFee(custodian.DefaultFeePolicy().MaxFee), binding.UnpackDepositReplacedEvent)
-}
-
-func TestUnregisteredVersionAboveTheDefaultMaxFeeIsCreditedOnce(t *testing.T) {
-	receipt := newVersion2Fixture(t).claimVersionWithFee(custodian.DefaultFeePolicy().MaxFee + 1)
-	knownbug.ExpectFailure(t, "DepositCredited events", func(t testing.TB) {
-		require.Empty(t, listEvents(receipt, binding.UnpackDepositCreditedEvent), "DepositCredited events")
-	})
 }

@@ -9,14 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// CountUncreditedSurpluses counts the liquidations that owe to an address of scheme a surplus that can be claimed
+// ListUncreditedSurpluses returns the seized outputs of the liquidations that owe to an address of scheme a surplus that can be claimed
 // or released, and whose borrower has no deposit that is this surplus.
-func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositScheme) (count int, _ error) {
+func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositScheme) (ids []bitcoin.OutputID, _ error) {
 	parameters, err := r.GetParameters(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var liquidations []contracts.PayoutView
 	formerDeposits := make(map[common.Address][]contracts.DepositView)
@@ -27,7 +28,7 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 			liquidations = append(liquidations, payout)
 		}
 	}); err != nil {
-		return 0, err
+		return nil, err
 	}
 	minRecordableValue := max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue))
 	isMatched := make(map[[32]byte]bool)
@@ -35,20 +36,20 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 		if status := PayoutStatus(payout.Status); status.HasOrphanedBlock() {
 			// A paid copy has created the surplus instead, and is checked for its own key.
 			if effective, err := r.GetEffectivePayout(ctx, payout.Deposit.OutputId); err != nil {
-				return 0, err
+				return nil, err
 			} else if effective.Deposit.OutputId == payout.Deposit.OutputId || PayoutStatus(effective.Status) != PayoutPaid {
-				count++
+				ids = append(ids, payout.Deposit.OutputId)
 			}
 			continue
 		} else if status != PayoutPaid {
-			count++
+			ids = append(ids, payout.Deposit.OutputId)
 			continue
 		} else if payout.SurplusValue < minRecordableValue {
 			continue
 		}
 		position, err := r.GetPosition(ctx, payout.Deposit.Account)
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		isExcluded := func(deposit contracts.DepositView) bool {
 			return isMatched[deposit.OutputId] || deposit.KeyVersion != scheme.KeyVersion || !canBeSurplus(payout, deposit)
@@ -60,17 +61,17 @@ func (r *Reader) CountUncreditedSurpluses(ctx context.Context, scheme DepositSch
 			index, err = r.findSurplus(ctx, payout, candidates)
 		}
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		if index >= 0 {
 			isMatched[candidates[index].OutputId] = true
 		} else if isTooSmall, err := r.isSurplusReducedBelow(ctx, payout, minRecordableValue); err != nil {
-			return 0, err
+			return nil, err
 		} else if !isTooSmall {
-			count++
+			ids = append(ids, payout.Deposit.OutputId)
 		}
 	}
-	return count, nil
+	return ids, nil
 }
 
 // canBeSurplus reports whether deposit has the value of the surplus of payout, or is the only output of its payment, which pays the fee.

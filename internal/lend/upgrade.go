@@ -16,6 +16,7 @@ import (
 // UpgradeContract deploys the implementation that is compiled into this program, and points the
 // proxy at it. It then lists knownAccounts in the contract. From version 1 it also lists the accounts in
 // the nodes' events, and needs knownAccounts if those are pruned. It needs RoleUpgrader, and can be repeated.
+// The caller runs CheckUpgradable first.
 func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Address) (*types.Receipt, error) {
 	book := NewBook(knownAccounts)
 	if _, err := book.ListPositions(ctx, c.Reader, 0); err != nil {

@@ -3,6 +3,7 @@ package lend
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/core/types"
 )
@@ -21,6 +22,8 @@ const (
 )
 
 var (
+	// ErrContractOutdated means that the deployed contract is older than ContractVersion.
+	ErrContractOutdated = errors.New("the contract is outdated")
 	// ErrUpgradeRequired refuses an operation that the deployed contract does not have.
 	ErrUpgradeRequired = errors.New("the contract has version 1 (release 0.1.0), which cannot do this: run `pinchain lend upgrade`")
 	// ErrAccountsPruned means that a list of the accounts of version 1 may be incomplete.
@@ -46,15 +49,12 @@ func readAddedView[Result any](ctx context.Context, r *Reader, input []byte, unp
 
 // CheckCurrentVersion returns ErrUpgradeRequired if the contract has version 1.
 func (r *Reader) CheckCurrentVersion(ctx context.Context) error {
-	deployment := r.Deployment
-	_, err := QueryAnyNode(ctx, r.node, func(ctx context.Context, node Node) (uint8, error) {
-		version, err := NewReader(node, deployment).GetVersion(ctx)
-		if err == nil && version < accountListVersion {
-			err = ErrUpgradeRequired
+	return r.checkDeployedVersion(ctx, func(version uint8) error {
+		if version < accountListVersion {
+			return ErrUpgradeRequired
 		}
-		return version, err
+		return nil
 	})
-	return err
 }
 
 func (c *Client) sendToCurrentVersion(ctx context.Context, input []byte) (*types.Receipt, error) {
@@ -62,4 +62,29 @@ func (c *Client) sendToCurrentVersion(ctx context.Context, input []byte) (*types
 		return nil, err
 	}
 	return c.sendToLend(ctx, input)
+}
+
+// CheckVersion returns an error that wraps ErrContractOutdated if version is below ContractVersion.
+func CheckVersion(version uint8) error {
+	if version >= ContractVersion {
+		return nil
+	}
+	return fmt.Errorf("%w: it has version %d, and lacks the fixes of version %d until its operator runs `pinchain lend upgrade`", ErrContractOutdated, version, ContractVersion)
+}
+
+// CheckProgramVersion is CheckVersion for the deployed contract. One node's report of an old version is checked with the others.
+func (r *Reader) CheckProgramVersion(ctx context.Context) error {
+	return r.checkDeployedVersion(ctx, CheckVersion)
+}
+
+func (r *Reader) checkDeployedVersion(ctx context.Context, check func(version uint8) error) error {
+	deployment := r.Deployment
+	_, err := QueryAnyNode(ctx, r.node, func(ctx context.Context, node Node) (uint8, error) {
+		version, err := NewReader(node, deployment).GetVersion(ctx)
+		if err == nil {
+			err = check(version)
+		}
+		return version, err
+	})
+	return err
 }

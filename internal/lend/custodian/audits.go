@@ -82,7 +82,7 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 // auditPositions records the impairments and restorations of the affected accounts.
 func (c *custodian) auditPositions(ctx context.Context, s session) error {
 	for accounts := range slices.Chunk(slices.Collect(maps.Keys(s.affectedAccounts)), auditBatchLength) {
-		changedAccounts, err := s.selectChangedAccounts(ctx, accounts)
+		changedAccounts, err := c.selectChangedAccounts(ctx, s, accounts)
 		if err != nil {
 			return err
 		}
@@ -99,15 +99,19 @@ func (c *custodian) auditPositions(ctx context.Context, s session) error {
 }
 
 // selectChangedAccounts returns those of accounts whose recorded state differs from the pin's.
-func (s session) selectChangedAccounts(ctx context.Context, accounts []common.Address) (changedAccounts []common.Address, err error) {
+func (c *custodian) selectChangedAccounts(ctx context.Context, s session, accounts []common.Address) (changedAccounts []common.Address, err error) {
 	for _, account := range accounts {
 		if s.affectedAccounts[account] == s.pin.BlockHash {
 			continue
 		}
 		position, err := s.lend.GetPosition(ctx, account)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, err
+		}
+		for _, deposit := range position.Deposits {
+			c.reportFailure(ctx, "find the spend of a deposit", c.findReportedSpend(ctx, s, deposit))
+		}
+		switch {
 		case slices.ContainsFunc(position.Deposits, hasChanged):
 			changedAccounts = append(changedAccounts, account)
 		case slices.ContainsFunc(position.Deposits, isImpaired):

@@ -51,18 +51,13 @@ func (s *state) recordCreditableOutputs(id bitcoin.OutputID, payment *wire.MsgTx
 	}
 }
 
-// isCreditable reports whether a payment of p may have an output that can be claimed.
-func (p *payout) isCreditable() bool {
-	return p.MigrationFee == 0 && (p.SurplusValue >= minOutputValue || txscript.IsPayToWitnessScriptHash(p.PayeeScript))
-}
-
 // needsRegistration reports whether the next fee gives a new creditable version. A credited payment is only sent again.
-func (p *payout) needsRegistration() bool { return p.isCreditable() && p.creditSearch.outputs == nil }
+func (p *payout) needsRegistration() bool { return p.IsCreditable() && p.creditSearch.outputs == nil }
 
 // registerPayment must precede the signature of payment, because any signed version may be mined. Its transaction
 // also registers the next payments of the other payouts that are due.
 func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, payment *wire.MsgTx) error {
-	if !p.isCreditable() || p.registeredVersion == lend.GetPaymentVersion(payment) {
+	if !p.IsCreditable() || p.registeredVersion == lend.GetPaymentVersion(payment) {
 		return nil
 	}
 	payouts, versions := []*payout{p}, []contracts.PaymentVersion{lend.GetPaymentVersion(payment)}
@@ -77,7 +72,7 @@ func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, p
 		if err != nil {
 			continue // The attempt of that payout reports the error.
 		}
-		if next, _, err := terms.buildPayment(c.Fees, last.SendCount); err == nil && lend.GetPaymentVersion(next) != other.registeredVersion {
+		if next, _, err := other.buildAttempt(terms, c.Fees, last.SendCount); err == nil && lend.GetPaymentVersion(next) != other.registeredVersion {
 			payouts, versions = append(payouts, other), append(versions, lend.GetPaymentVersion(next))
 		}
 	}
@@ -93,15 +88,15 @@ func (c *custodian) registerPayment(ctx context.Context, s session, p *payout, p
 	return nil
 }
 
-// selectPayment returns the payment of p that has a credited output, or else that of terms.buildPayment.
+// selectPayment returns the payment of p that has a credited output, or else that of p.buildAttempt.
 func (c *custodian) selectPayment(ctx context.Context, s session, p *payout, terms paymentTerms, sendCount int) (*wire.MsgTx, int64, error) {
-	if p.isCreditable() && p.creditSearch.tip != s.tip {
+	if p.IsCreditable() && p.creditSearch.tip != s.tip {
 		if err := c.updateCreditSearch(ctx, s, p, terms); err != nil {
 			return nil, 0, fmt.Errorf("search for a credited payment: %w", err)
 		}
 	}
 	if p.creditSearch.outputs == nil {
-		return terms.buildPayment(c.Fees, sendCount)
+		return p.buildAttempt(terms, c.Fees, sendCount)
 	}
 	fee := int64(terms.GetDepositValue())
 	for _, output := range p.creditSearch.outputs {
@@ -178,11 +173,12 @@ func (c *custodian) listCreditableOutputs(terms paymentTerms) []wire.OutPoint {
 	return outpoints
 }
 
-// listPayments returns the payment of t for each attempt of policy.
+// listPayments returns the payment of t for each attempt of policy, while the peers keep their fee filter.
 func (t paymentTerms) listPayments(policy FeePolicy) (payments []*wire.MsgTx) {
+	t.minReplacementFee = 0
 	for sendCount := range maxFeeDoublings {
-		if payment, _, err := t.buildPayment(policy, sendCount); err == nil {
-			payments = append(payments, payment)
+		if payment, fee, err := t.buildPayment(policy, sendCount); err == nil {
+			payments, t.minReplacementFee = append(payments, payment), 2*fee
 		}
 	}
 	return payments
@@ -232,7 +228,7 @@ func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id bitcoi
 	}
 	var outputs []*wire.TxOut
 	// The attempt of p reports an error of completeTerms.
-	if terms, err := c.completeTerms(p.PayoutOrder, *p.recordedView); err == nil && p.isCreditable() {
+	if terms, err := c.completeTerms(p.PayoutOrder, *p.recordedView); err == nil && p.IsCreditable() {
 		if outputs, err = c.findCreditedPayment(ctx, s, terms); err != nil {
 			return false, err
 		}
@@ -243,7 +239,7 @@ func (c *custodian) hasCreditedPayment(ctx context.Context, s session, id bitcoi
 // rebuildPayment returns the outputs of the payment that creates credit, or nil. The payment is
 // rebuilt from terms, so a forged receipt can select only its fee and the key version of its surplus.
 func (c *custodian) rebuildPayment(ctx context.Context, terms paymentTerms, credit creditedOutput) []*wire.TxOut {
-	maxFee := max(c.Fees.MaxFee, DefaultFeePolicy().MaxFee)
+	maxFee := c.Fees.getHighestAcceptedFee()
 	for _, scheme := range c.schemes[terms.scheme.KeyVersion:] {
 		terms.surplusScript = scheme.BuildOutputScript(terms.Account)
 		if outputs := terms.rebuildOutputs(ctx, credit, maxFee); outputs != nil {

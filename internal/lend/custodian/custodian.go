@@ -8,13 +8,13 @@
 //   - After a reorg of a payment with a credited output, it signs only that payment for the payout.
 //   - Payouts are verified in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
+//   - Every spend of a deposit that it knows is checked by lend.CheckSpend, with terms from a verified receipt.
 //   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
 //     chain and the nodes. Only Config.TrustedBlock and the hash logs, never a node's claim, replace pruned headers.
 package custodian
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -45,8 +45,7 @@ import (
 const (
 	// roundInterval separates two rounds. Each round uses the next node.
 	roundInterval = time.Second
-	// A node that stops answering delays a round by taskTimeout and a probe, whose requests each have
-	// dialTimeout. A task that times out continues in a later round.
+	// dialTimeout also bounds the read of a probe. A task that times out continues in a later round.
 	dialTimeout = 5 * time.Second
 	taskTimeout = 30 * time.Second
 	// saveInterval bounds the work that is repeated after a kill.
@@ -88,6 +87,8 @@ type Config struct {
 	TrustCheckpoint func([]byte) error
 	// AccountsPath is the file of registered accounts. Empty registers none.
 	AccountsPath string
+	// AcknowledgedThefts lists the stolen outputs that are no longer reported as a problem.
+	AcknowledgedThefts []wire.OutPoint
 	// Directory holds the state file.
 	Directory string
 	Fees      FeePolicy
@@ -118,6 +119,10 @@ type custodian struct {
 	searchedBlockCounts map[bitcoin.OutputID]bitcoin.Height
 	// failedFetchHeights holds the scanned height at which no peer delivered the block with the payment of a payout.
 	failedFetchHeights map[bitcoin.OutputID]bitcoin.Height
+	// failedBackfillTip is the scanned tip at which no peer delivered the next block of the backfill.
+	failedBackfillTip *headertree.Node
+	// rebroadcastTip is the scanned tip of the last rebroadcast.
+	rebroadcastTip *headertree.Node
 	// formerHashLogs holds the logs in Directory that belong to none of RPCURLs.
 	formerHashLogs []verify.HashLog
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
@@ -134,6 +139,7 @@ type custodian struct {
 
 // nodeProgress is kept for each of RPCURLs, so that no node can suppress what another reports.
 type nodeProgress struct {
+	turn
 	hashLog verify.HashLog
 	book    *lend.Book
 	sweep   *sweep
@@ -196,7 +202,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		searchedBlockCounts: make(map[bitcoin.OutputID]bitcoin.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
 		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[bitcoin.OutputID]bitcoin.Height),
-		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
@@ -257,99 +263,14 @@ type session struct {
 	node Node
 	lend *lend.Client
 	// pin is read before newPayouts, which follow the payouts that were verified before this round.
-	pin        contracts.IExternalChainPin
-	newPayouts []contracts.PayoutView
-	tip        *headertree.Node
+	pin contracts.IExternalChainPin
+	// pinRequestTime precedes the node's answer with pin.
+	pinRequestTime time.Time
+	newPayouts     []contracts.PayoutView
+	tip            *headertree.Node
 	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
 	failedSigningTimes map[uint8]time.Duration
 	verifiedStatuses   map[bitcoin.OutputID]verifiedStatus
-}
-
-// runRound runs every task once, with the next node. It returns an error only for a local failure.
-func (c *custodian) runRound(ctx context.Context) error {
-	url := c.RPCURLs[c.roundCount%len(c.RPCURLs)]
-	c.roundCount++
-	c.runTasks(ctx, session{nodeProgress: c.progressByURL[url], url: url})
-	c.publishStatus()
-	if !c.hasUnsavedFees {
-		return nil
-	}
-	c.hasUnsavedFees = false
-	return c.state.save(c.Directory)
-}
-
-func (c *custodian) runTasks(ctx context.Context, s session) {
-	// A task can also time out for its backlog, a signer or an external peer, so only a failed probe skips the later ones.
-	isNodeResponsive := true
-	runTask := func(name string, timeout time.Duration, task func(context.Context, session) error) (succeeded bool) {
-		if !isNodeResponsive {
-			return false
-		}
-		taskCtx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		err := task(taskCtx, s)
-		if err != nil {
-			err = truncatedError{err}
-		}
-		c.status.recordOutcome(name, c.roundCount, err)
-		c.reportFailure(ctx, name+" at "+s.url, err)
-		_, isSignerError := errors.AsType[signerError](err)
-		if s.lend != nil && (errors.Is(err, context.DeadlineExceeded) && !isSignerError || taskCtx.Err() != nil) {
-			if isNodeResponsive = c.probeNode(ctx, s.url); !isNodeResponsive && ctx.Err() == nil {
-				c.logWarning("probe "+s.url, "the node does not answer; skipping the remaining tasks of its round", "url", s.url, "failed_task", name)
-			}
-		}
-		return err == nil
-	}
-	if !runTask("connect", dialTimeout, func(ctx context.Context, _ session) (err error) { s.node, err = c.Dial(ctx, s.url); return err }) {
-		return
-	}
-	defer s.node.Close()
-	s.lend = lend.NewClient(timerResettingNode{s.node}, c.Deployment, crypto.ToECDSAUnsafe(c.Key.Serialize()))
-	s.lend.CheckQuotesWith(&c.quoteChecker)
-
-	// Payouts are listed before the scan, so that a scan of old blocks recognizes their payments.
-	listPayouts := func(ctx context.Context, _ session) (err error) {
-		if s.pin, err = s.lend.GetPin(ctx); err == nil {
-			s.newPayouts, err = c.listNewPayouts(ctx, s)
-		}
-		return err
-	}
-	if !runTask("list payouts", taskTimeout, listPayouts) && len(s.newPayouts) == 0 {
-		return
-	}
-	if s.tip = c.scanChain(ctx); s.tip != nil {
-		verifiedCount := len(c.state.Payouts)
-		runTask("resolve anchors", taskTimeout, c.resolveAnchors)
-		runTask("verify payouts", taskTimeout, c.verifyPayouts)
-		runTask("send payments", taskTimeout, extendTimeoutOnReceipts(ctx, c.sendPayments))
-		c.countPayouts(s, verifiedCount)
-		runTask("refresh payouts", taskTimeout, extendTimeoutOnReceipts(ctx, c.refreshPayouts))
-		runTask("rescan for deposits", taskTimeout, c.rescanDeposits)
-	}
-	runTask("record block hashes", taskTimeout, c.recordBlockHashes)
-	runTask("read the contract", taskTimeout, c.readContractStatus)
-	runTask("list positions", taskTimeout, c.sweepPositions)
-	runTask("audit positions", taskTimeout, c.auditPositions)
-	// The claim of an unregistered version would be a second credit.
-	if runTask("register payments", taskTimeout, c.registerQueuedVersions) {
-		runTask("claim deposits", taskTimeout, extendTimeoutOnReceipts(ctx, c.claimDeposits))
-	}
-}
-
-// probeNode reports whether the node at url answers a dial and a read, each within dialTimeout.
-func (c *custodian) probeNode(ctx context.Context, url string) bool {
-	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	defer cancelDial()
-	node, err := c.Dial(dialCtx, url)
-	if err != nil {
-		return false
-	}
-	defer node.Close()
-	readCtx, cancelRead := context.WithTimeout(ctx, dialTimeout)
-	defer cancelRead()
-	_, err = lend.NewReader(node, c.Deployment).GetPin(readCtx)
-	return !errors.Is(err, context.DeadlineExceeded)
 }
 
 // scanChain returns the scanned tip, or nil if the scan could not start.
@@ -362,8 +283,9 @@ func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 	tip, err := c.Chain.Scan(ctx, &c.state.Cursor, c)
 	c.compactDeposits()
 	reportOutcome("scan the external chain", err)
+	c.status.scanTime = time.Now()
 	if tip != nil && tip.Height() != c.status.externalHeight {
-		c.status.externalHeight, c.status.tipTime = tip.Height(), time.Now()
+		c.status.externalHeight, c.status.tipTime = tip.Height(), c.status.scanTime
 	}
 	return tip
 }
@@ -399,11 +321,8 @@ func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	for _, transaction := range block.Transactions() {
 		c.recordPayments(height, transaction)
 		c.restartPayouts(transaction)
-		c.recordDeposits(height, transaction)
-		// Only a custodian key spends a deposit, and only after its claim, so a reorg of the spend needs no new one.
-		for _, input := range transaction.MsgTx().TxIn {
-			delete(c.depositByOutpoint, input.PreviousOutPoint)
-		}
+		c.recordDeposits(height, transaction, selectAllAccounts)
+		c.recordDepositSpends(height, transaction.MsgTx())
 	}
 }
 
@@ -413,6 +332,15 @@ func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	clear(c.searchedBlockCounts)
 	c.state.truncateRescans(forkHeight)
 	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
+	c.state.BackfillHeight = min(c.state.BackfillHeight, forkHeight)
+	maps.DeleteFunc(c.state.Spends, func(_ bitcoin.OutputID, s *spend) bool { return s.Height > forkHeight })
+	for outpoint, output := range c.state.DepositOutputs {
+		if output.Height > forkHeight {
+			delete(c.state.DepositOutputs, outpoint)
+		} else if output.SpentHeight > forkHeight {
+			c.state.DepositOutputs[outpoint] = depositOutput{Height: output.Height}
+		}
+	}
 	for id, height := range c.state.PaymentHeights {
 		if height > forkHeight {
 			delete(c.state.PaymentHeights, id)

@@ -11,7 +11,6 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -49,6 +48,9 @@ type deposit struct {
 	attemptRounds map[string]int
 }
 
+// depositOutput holds the external heights of an output and of its spend, which is 0 while it is unspent.
+type depositOutput struct{ Height, SpentHeight bitcoin.Height }
+
 // reloadAccounts reads AccountsPath if the file has changed. On failure the previous accounts stay.
 func (c *custodian) reloadAccounts() error {
 	if c.AccountsPath == "" {
@@ -66,16 +68,14 @@ func (c *custodian) reloadAccounts() error {
 		progress.book.AddAccounts(accounts...)
 	}
 	ownerByScript := make(map[string]owner)
-	var content []byte
 	for _, account := range accounts {
-		content = append(content, account[:]...)
 		for _, scheme := range c.schemes {
 			ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
 		}
 	}
 	c.registry = registry{file, ownerByScript}
-	if hash := crypto.Keccak256Hash(content); hash != c.state.AccountsHash {
-		c.state.AccountsHash = hash
+	// Recent deposits do not wait for the backfill.
+	if c.state.registerAccounts(accounts, c.Network.External.Pin().Height) {
 		c.state.scheduleRescan(c.state.Cursor.Height)
 	}
 	// A key's addresses are valid from the time at which the contract got it, which only a node could tell.
@@ -86,15 +86,24 @@ func (c *custodian) reloadAccounts() error {
 	return nil
 }
 
-func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx) {
+// recordDeposits queues the claims of the outputs of transaction that pay the registered accounts which isSelected selects.
+func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx, isSelected func(common.Address) bool) {
 	for vout, output := range transaction.MsgTx().TxOut {
 		owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]
-		if outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); isRegistered && c.depositByOutpoint[outpoint] == nil {
+		if !isRegistered || !isSelected(owner.Account) {
+			continue
+		}
+		outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
+		spentHeight := c.state.DepositOutputs[outpoint].SpentHeight
+		c.state.DepositOutputs[outpoint] = depositOutput{height, spentHeight}
+		if c.depositByOutpoint[outpoint] == nil {
 			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height, Payment: parsePayment(transaction.MsgTx())}
 			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
 		}
 	}
 }
+
+func selectAllAccounts(common.Address) bool { return true }
 
 // compactDeposits removes from the state the deposits that have left depositByOutpoint.
 func (c *custodian) compactDeposits() {

@@ -41,9 +41,10 @@ type fixture struct {
 	scheme             lend.DepositScheme
 	chain              *readertest.Fixture
 	// nodeByURL initially holds only the honest node.
-	nodeByURL map[string]Node
-	config    Config
-	custodian *custodian
+	nodeByURL    map[string]Node
+	config       Config
+	custodian    *custodian
+	rebroadcasts []*wire.MsgTx
 }
 
 func newFixture(t *testing.T) *fixture { return newVersionFixture(t, lend.Deploy) }
@@ -106,13 +107,16 @@ func (f *fixture) requirePayoutStatus(expected lend.PayoutStatus, outpoint wire.
 }
 
 // runRounds runs one round for each node, with the external tip pin_lag above the pin, and returns
-// the transactions that the custodian sent.
-func (f *fixture) runRounds() []*wire.MsgTx {
+// the payments that the custodian sent. It appends the rebroadcasts, which follow those in a round, to f.rebroadcasts.
+func (f *fixture) runRounds() (payments []*wire.MsgTx) {
 	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
 	for range f.config.RPCURLs {
+		previousCount := f.custodian.status.sentPaymentCount
 		require.NoError(f.t, f.custodian.runRound(f.t.Context()))
+		transactions, sentCount := f.chain.TakeTransactions(), f.custodian.status.sentPaymentCount-previousCount
+		payments, f.rebroadcasts = append(payments, transactions[:sentCount]...), append(f.rebroadcasts, transactions[sentCount:]...)
 	}
-	return f.chain.TakeTransactions()
+	return payments
 }
 
 // mineDeposit pays value to the deposit address of owner.

@@ -19,8 +19,11 @@ import (
 )
 
 // listProblemNames omits the stale pin: the test chain's time is not the clock's.
+// It assumes that the rounds during delay saw no change.
 func (f *fixture) listProblemNames(delay time.Duration) (names []string) {
-	for _, found := range f.custodian.publishedStatus.Load().listProblems(time.Now().Add(delay)) {
+	later := *f.custodian.publishedStatus.Load()
+	later.scanTime, later.publishTime = later.scanTime.Add(delay), later.publishTime.Add(delay)
+	for _, found := range later.listProblems(time.Now().Add(delay)) {
 		if found.name != "stale pin" {
 			names = append(names, found.name)
 		}

@@ -37,6 +37,9 @@ func (p FeePolicy) validate() error {
 	return nil
 }
 
+// getHighestAcceptedFee also covers the payments of another custodian, or of an earlier process, with the default policy.
+func (p FeePolicy) getHighestAcceptedFee() int64 { return max(p.MaxFee, lend.DefaultMaxFee) }
+
 // paymentTerms determines a payment up to its fee.
 type paymentTerms struct {
 	lend.PayoutOrder
@@ -46,7 +49,11 @@ type paymentTerms struct {
 	surplusScript []byte
 	// relayFeeRate is the lowest rate that an external peer accepts, in satoshis per 1,000 virtual bytes.
 	relayFeeRate int64
+	// minReplacementFee is twice the fee of the previous payment, or the fee of the payment that is repeated.
+	minReplacementFee int64
 }
+
+func (t paymentTerms) getRelayFee() int64 { return (t.relayFeeRate*paymentVirtualBytes + 999) / 1000 }
 
 // buildPayment returns the unsigned transaction that follows sendCount earlier ones, and its fee.
 func (t paymentTerms) buildPayment(policy FeePolicy, sendCount int) (*wire.MsgTx, int64, error) {
@@ -59,8 +66,8 @@ func (t paymentTerms) buildPayment(policy FeePolicy, sendCount int) (*wire.MsgTx
 		affordableFee += int64(t.SurplusValue)
 	}
 	minFee := max(paymentVirtualBytes, min(policy.MinFeeRate*paymentVirtualBytes, affordableFee))
-	firstFee := min(max(minFee, (t.relayFeeRate*paymentVirtualBytes+999)/1000), policy.MaxFee)
-	outputs, fee := t.buildOutputs(minFee, min(firstFee<<min(sendCount, maxFeeDoublings), policy.MaxFee))
+	targetFee := max(minFee<<min(sendCount, maxFeeDoublings), t.minReplacementFee, t.getRelayFee())
+	outputs, fee := t.buildOutputs(minFee, min(targetFee, policy.MaxFee))
 	if len(outputs) == 0 {
 		return nil, 0, fmt.Errorf("a value of %d satoshis does not cover the fee of %d and an output of %d", t.PayeeValue+t.SurplusValue, minFee, minOutputValue)
 	}

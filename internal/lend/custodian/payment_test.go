@@ -82,9 +82,11 @@ func TestEveryPaymentPassesTheRelayPolicy(t *testing.T) {
 
 func TestFeeStartsAtThePeersFeeFilter(t *testing.T) {
 	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}, relayFeeRate: 100_001}
+	var p payout
 	for sendCount, expectedFee := range []int64{17_501, 35_002, 50_000} {
-		_, fee, err := terms.buildPayment(DefaultFeePolicy(), sendCount)
+		_, fee, err := p.buildAttempt(terms, DefaultFeePolicy(), sendCount)
 		require.NoError(t, err)
 		require.Equal(t, expectedFee, fee)
+		p.recordFee(sendCount, fee)
 	}
 }

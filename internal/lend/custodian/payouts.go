@@ -33,6 +33,8 @@ type payout struct {
 	lend.PayoutOrder
 	// Highest is the attempt with the highest fee, from which a restart continues.
 	Highest attempts
+	// FeeBySendCount holds the fee of the payment that followed each number of earlier ones.
+	FeeBySendCount map[int]int64
 	// RescanHeight is the external height from which the scan may have missed the payment, or 0. Those blocks
 	// are searched again once a node reports that the output is not payable.
 	RescanHeight bitcoin.Height
@@ -65,12 +67,26 @@ type attempts struct {
 	failure error
 }
 
+// buildAttempt returns the payment that follows sendCount earlier ones, and its fee. The fee follows theirs, because the
+// peers' fee filter may have changed since.
+func (p *payout) buildAttempt(terms paymentTerms, policy FeePolicy, sendCount int) (*wire.MsgTx, int64, error) {
+	terms.minReplacementFee = max(p.FeeBySendCount[sendCount], 2*p.FeeBySendCount[sendCount-1])
+	return terms.buildPayment(policy, sendCount)
+}
+
+func (p *payout) recordFee(sendCount int, fee int64) {
+	if p.FeeBySendCount == nil {
+		p.FeeBySendCount = make(map[int]int64)
+	}
+	p.FeeBySendCount[sendCount] = fee
+}
+
 func (c *custodian) recordPayments(height bitcoin.Height, transaction *btcutil.Tx) {
 	for _, input := range transaction.MsgTx().TxIn {
 		if id := bitcoin.NewOutputID(input.PreviousOutPoint); c.watchedOutputs[id] {
 			c.state.PaymentHeights[id] = height
 			c.state.recordMinedPayment(id, transaction.MsgTx())
-			c.Logger.Info("payment is mined", "output", input.PreviousOutPoint, "txid", transaction.Hash().String(), "external_height", height)
+			c.state.recordSpend(input.PreviousOutPoint, height, transaction.MsgTx())
 		}
 	}
 }
@@ -121,6 +137,22 @@ func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error)
 		}
 	}
 	return lastErr
+}
+
+// rebroadcastPayments sends the unmined payments again, once for each tip. A migration has only one txid, so nothing
+// else gives it to a peer that has evicted it, or has not relayed it.
+func (c *custodian) rebroadcastPayments(s session) {
+	if c.rebroadcastTip == s.tip {
+		return
+	}
+	c.rebroadcastTip = s.tip
+	isUnmined := make(map[chainhash.Hash]bool)
+	for _, p := range c.state.Payouts {
+		for txid := range p.sendHeights {
+			isUnmined[txid] = !c.isPaid(p)
+		}
+	}
+	c.Chain.RebroadcastTransactions(func(payment *wire.MsgTx) bool { return isUnmined[payment.TxHash()] })
 }
 
 // resumeAttempts makes the first attempt of this process repeat the last one before the restart,
@@ -218,6 +250,7 @@ func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendC
 	}
 	txid := transaction.TxHash()
 	if height, isSent := p.sendHeights[txid]; isSent && c.state.Cursor.Height < height+resendBlocks {
+		p.recordFee(sendCount, fee)
 		return nil // Another node's round has just sent it.
 	}
 	if err := c.registerPayment(ctx, s, p, transaction); err != nil {
@@ -234,6 +267,7 @@ func (c *custodian) sendPayment(ctx context.Context, s session, p *payout, sendC
 		return err
 	}
 	p.sendHeights[txid] = c.state.Cursor.Height
+	p.recordFee(sendCount, fee)
 	c.status.sentPaymentCount++
 	c.Logger.Info("sent a payment", "output", terms.outpoint, "txid", txid.String(), "fee", fee,
 		"payee", lend.FormatScript(p.PayeeScript, c.Network.ExternalParams))
@@ -286,5 +320,5 @@ func (c *custodian) completeTerms(order lend.PayoutOrder, view contracts.PayoutV
 	if order.SurplusValue > 0 && !slices.ContainsFunc(c.schemes[keyVersion:], receivesSurplus) {
 		return paymentTerms{}, fmt.Errorf("surplus script %x is no deposit address of %s in the deployment record", view.SurplusScript, order.Account)
 	}
-	return paymentTerms{order, outpoint, c.schemes[keyVersion], view.SurplusScript, c.Chain.GetMinFeeRate()}, nil
+	return paymentTerms{PayoutOrder: order, outpoint: outpoint, scheme: c.schemes[keyVersion], surplusScript: view.SurplusScript, relayFeeRate: c.Chain.GetMinFeeRate()}, nil
 }

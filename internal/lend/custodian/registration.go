@@ -46,7 +46,7 @@ func (c *custodian) registerQueuedVersions(ctx context.Context, s session) error
 	for _, p := range slices.Backward(c.state.Payouts) {
 		if len(versions) == lend.PayoutPageLength || time.Since(startTime) > roundInterval {
 			break
-		} else if !p.isCreditable() {
+		} else if !p.IsCreditable() {
 			delete(c.state.UnregisteredVersions, p.OutputID)
 			continue
 		}
@@ -88,7 +88,7 @@ func (c *custodian) registerBeforeClaim(ctx context.Context, s session, d *depos
 	id := d.Payment.OutputId
 	view, err := s.lend.NewVerifiedReader().GetPayout(ctx, id)
 	p := payout{PayoutOrder: lend.NewPayoutOrder(view)}
-	if lend.IsVerifiedRevert(err, "UnknownPayout") || (err == nil && !p.isCreditable()) {
+	if lend.IsVerifiedRevert(err, "UnknownPayout") || (err == nil && !p.IsCreditable()) {
 		d.Payment = nil
 		return nil
 	} else if err != nil {
@@ -137,7 +137,7 @@ func (c *custodian) queuePolicyVersions(ctx context.Context, s session) error {
 	}
 	for ; c.state.QueuedPayoutCount < min(c.state.EarlierPayoutCounts[urlHash], uint64(len(c.state.Payouts))); c.state.QueuedPayoutCount++ {
 		p := c.state.Payouts[c.state.QueuedPayoutCount]
-		if !p.isCreditable() {
+		if !p.IsCreditable() {
 			continue
 		}
 		knownVersions := slices.Clone(c.state.UnregisteredVersions[p.OutputID])

@@ -9,7 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// rescanBlocks is the number of external blocks that are searched again when the registered accounts change, and
+// rescanBlocks is the number of external blocks that are searched at once for a new account, and
 // the most that one round searches.
 const rescanBlocks = 144
 
@@ -94,7 +94,7 @@ func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr erro
 		}
 		for _, transaction := range block.Transactions() {
 			c.recordPayments(height, transaction)
-			c.recordDeposits(height, transaction)
+			c.recordDeposits(height, transaction, selectAllAccounts)
 		}
 		c.state.completeRescan(height)
 	}

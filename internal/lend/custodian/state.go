@@ -33,9 +33,10 @@ const (
 type state struct {
 	GenesisHash common.Hash
 	Contract    common.Address
-	// AccountsHash identifies the registered accounts with which the last blocks were scanned.
-	AccountsHash common.Hash
-	// KeyCount is the number of key versions with which they were scanned, or 0 if that is unknown.
+	// BackfillStages holds the registered accounts. BackfillHeight is the last block that the current pass has searched.
+	BackfillStages map[common.Address]backfillStage
+	BackfillHeight bitcoin.Height
+	// KeyCount is the number of key versions with which the last blocks were scanned, or 0 if that is unknown.
 	KeyCount int
 	// Rescans is ascending, and its ranges are disjoint and not empty.
 	Rescans []rescanRange
@@ -43,6 +44,10 @@ type state struct {
 	Anchors verify.State
 	// Deposits holds the outputs that await their claim, in the order of their discovery.
 	Deposits []*deposit
+	// DepositOutputs holds every scanned output that pays a registered account.
+	DepositOutputs map[wire.OutPoint]depositOutput
+	// Spends holds the spends of deposits that are unchecked or thefts.
+	Spends map[bitcoin.OutputID]*spend
 	// Payouts holds the verified, superfinal prefix of the contract's list.
 	Payouts []*payout
 	// RecordedPages holds the payouts that may follow Payouts, in order.
@@ -62,6 +67,7 @@ type state struct {
 
 func newState() *state {
 	return &state{
+		DepositOutputs: make(map[wire.OutPoint]depositOutput), Spends: make(map[bitcoin.OutputID]*spend),
 		PaymentHeights: make(map[bitcoin.OutputID]bitcoin.Height), CreditableOutputs: make(map[bitcoin.OutputID][]wire.OutPoint),
 		UnregisteredVersions: make(map[bitcoin.OutputID][]contracts.PaymentVersion), EarlierPayoutCounts: make(map[common.Hash]uint64),
 	}

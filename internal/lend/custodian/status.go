@@ -20,6 +20,9 @@ import (
 // maxTaskFailureTime is the time for which a task may fail at every node before that is a problem.
 const maxTaskFailureTime = time.Minute
 
+// maxStatusAge is the time without the end of a round after which the status itself is a problem.
+const maxStatusAge = 10 * time.Minute
+
 // minGasReserve covers the largest transaction, whose fee cap has twice the base fee.
 const minGasReserve = 2 * params.MaxTxGas
 
@@ -29,12 +32,18 @@ type status struct {
 	failures map[string]taskFailure
 
 	externalHeight bitcoin.Height
-	// tipTime is the time at which externalHeight last changed.
-	tipTime   time.Time
-	maxTipAge time.Duration
+	// tipTime is the time at which externalHeight last changed, and scanTime the end of the last scan.
+	tipTime, scanTime time.Time
+	maxTipAge         time.Duration
 
 	openPayoutCount, overduePayoutCount int
 	sentPaymentCount                    int
+	// backfillAccountCount counts the accounts whose earlier deposits may be unknown.
+	backfillAccountCount int
+	// thefts describes each stolen deposit.
+	thefts []string
+	// publishTime is the end of the last round.
+	publishTime time.Time
 
 	// totals is nil until a sweep has ended, and contract until it has been read. Neither is modified.
 	totals           *lend.Totals
@@ -50,8 +59,10 @@ type taskFailure struct {
 
 type contractStatus struct {
 	price, pool, gasBalance, minGasBalance *big.Int
-	priceTime, pinTime                     time.Time
-	maxPriceAge, maxPinAge                 time.Duration
+	priceTime                              time.Time
+	// pinAge is the age that the node reported. It does not grow with the clock, because the pin moves during a long round.
+	pinAge, maxPriceAge, maxPinAge time.Duration
+	version                        uint8
 }
 
 // problem is a condition that needs an operator.
@@ -63,19 +74,25 @@ func (s *status) listProblems(now time.Time) (problems []problem) {
 			problems = append(problems, problem{name, fmt.Sprintf(format, args...)})
 		}
 	}
-	checkAge := func(name string, updateTime time.Time, maxAge time.Duration) {
-		age := now.Sub(updateTime).Truncate(time.Second)
+	checkAge := func(name string, age, maxAge time.Duration) {
+		age = age.Truncate(time.Second)
 		addProblem(age > maxAge, name, "its age is %s, and the limit is %s", age, maxAge)
 	}
 	for _, task := range slices.Sorted(maps.Keys(s.failures)) {
 		failure := s.failures[task]
 		addProblem(now.Sub(failure.startTime) > maxTaskFailureTime, "cannot "+task, "%v", failure.lastErr)
 	}
-	checkAge("stale external tip", s.tipTime, s.maxTipAge)
+	if len(s.thefts) > 0 {
+		addProblem(true, "stolen deposits", "%d, including %s", len(s.thefts), s.thefts[0])
+	}
+	checkAge("stale status", now.Sub(s.publishTime), maxStatusAge)
+	checkAge("stale external tip", s.scanTime.Sub(s.tipTime), s.maxTipAge)
 	addProblem(s.overduePayoutCount > 0, "overdue payouts", "%d unpaid after %d external blocks", s.overduePayoutCount, lend.OverdueBlocks)
 	if s.contract != nil {
-		checkAge("stale price", s.contract.priceTime, s.contract.maxPriceAge)
-		checkAge("stale pin", s.contract.pinTime, s.contract.maxPinAge)
+		checkAge("stale price", now.Sub(s.contract.priceTime), s.contract.maxPriceAge)
+		checkAge("stale pin", s.contract.pinAge, s.contract.maxPinAge)
+		versionErr := lend.CheckVersion(s.contract.version)
+		addProblem(versionErr != nil, "outdated contract", "%v", versionErr)
 		addProblem(s.contract.gasBalance.Cmp(s.contract.minGasBalance) < 0, "no gas", "the gas account has %d wei, expected at least %d", s.contract.gasBalance, s.contract.minGasBalance)
 	}
 	if s.totals != nil {
@@ -101,7 +118,8 @@ func (s *status) recordOutcome(task string, round int, err error) {
 // publishStatus gives the monitoring endpoints a copy of the status, and logs its problems.
 func (c *custodian) publishStatus() {
 	published := c.status
-	published.failures = maps.Clone(published.failures)
+	published.failures, published.thefts, published.publishTime = maps.Clone(published.failures), c.listThefts(), time.Now()
+	published.backfillAccountCount = len(c.state.BackfillStages) - c.state.countAccounts(backfillDone)
 	// A task has failed at every node only after a round with each.
 	maps.DeleteFunc(published.failures, func(_ string, failure taskFailure) bool { return c.roundCount-failure.startRound+1 < len(c.RPCURLs) })
 	c.publishedStatus.Store(&published)
@@ -120,8 +138,11 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 		return err
 	}
 	read := &contractStatus{
-		price: price.Price, priceTime: time.Now().Add(-time.Duration(price.Age) * time.Second), pinTime: time.Unix(int64(s.pin.MovedAt), 0),
+		price: price.Price, priceTime: time.Now().Add(-time.Duration(price.Age) * time.Second), pinAge: s.pinRequestTime.Sub(time.Unix(int64(s.pin.MovedAt), 0)),
 		maxPriceAge: time.Duration(parameters.MaxPriceAge) * time.Second, maxPinAge: time.Duration(parameters.MaxPinAge) * time.Second,
+	}
+	if read.version, err = s.lend.GetVersion(ctx); err != nil {
+		return err
 	}
 	if read.pool, err = s.lend.GetBalance(ctx, c.Deployment.Lend); err != nil {
 		return err

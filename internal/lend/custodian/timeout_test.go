@@ -57,19 +57,24 @@ func (n *slowNode) SendTransactionVerified(ctx context.Context, transaction *typ
 	return receipt, err
 }
 
-// runSlowRound runs one round with node on a fake clock, and returns its duration.
-func (f *fixture) runSlowRound(node *slowNode) (duration time.Duration) {
-	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
-	f.custodian.scanChain(f.t.Context()) // The chain reader's goroutines are outside the bubble.
-	node.Node, f.nodeByURL["honest"] = f.Node, node
-	node.calls, node.results = make(chan func()), make(chan struct{})
-	defer close(node.calls)
+// startBubbleNode connects node to the test chain, for use inside a synctest bubble.
+func (f *fixture) startBubbleNode(node *slowNode) Node {
+	node.Node, node.calls, node.results = f.Node, make(chan func()), make(chan struct{})
+	f.t.Cleanup(func() { close(node.calls) })
 	go func() {
 		for call := range node.calls {
 			call()
 			node.results <- struct{}{}
 		}
 	}()
+	return node
+}
+
+// runSlowRound runs one round with node on a fake clock, and returns its duration.
+func (f *fixture) runSlowRound(node *slowNode) (duration time.Duration) {
+	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
+	f.custodian.scanChain(f.t.Context()) // The chain reader's goroutines are outside the bubble.
+	f.nodeByURL["honest"] = f.startBubbleNode(node)
 	synctest.Test(f.t, func(t *testing.T) {
 		startTime := time.Now()
 		require.NoError(t, f.custodian.runRound(t.Context()))

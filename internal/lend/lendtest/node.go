@@ -39,9 +39,12 @@ type Node struct {
 }
 
 // NewNode returns a Node whose pin is high enough for bitcointest.Chain.NewPayment.
-func NewNode(t testing.TB) *Node {
+func NewNode(t testing.TB) *Node { return NewNodeWithSpentWindow(t, SpentWindow) }
+
+// NewNodeWithSpentWindow is NewNode with a spent window of blockCount.
+func NewNodeWithSpentWindow(t testing.TB, blockCount uint32) *Node {
 	t.Helper()
-	harness := executiontest.NewHarness(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = SpentWindow })
+	harness := executiontest.NewHarness(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = blockCount })
 	genesisPath := filepath.Join(t.TempDir(), "genesis.json")
 	require.NoError(t, configfile.WriteJSON(genesisPath, &harness.Network.Genesis, 0o600))
 	verifier, err := client.LoadVerifier(genesisPath)

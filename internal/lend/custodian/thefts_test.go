@@ -1,0 +1,135 @@
+package custodian
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/testtools/propertytest"
+)
+
+// getPage returns the body of /healthz or /metrics.
+func (f *fixture) getPage(path string) string {
+	response := httptest.NewRecorder()
+	f.custodian.newMonitoringServer().Handler.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+	return response.Body.String()
+}
+
+// captureLog restarts the custodian with a new log.
+func (f *fixture) captureLog() *strings.Builder {
+	log := new(strings.Builder)
+	f.config.Logger = slog.New(slog.NewTextHandler(log, nil))
+	f.restartWithState()
+	return log
+}
+
+func buildTheft(outpoint wire.OutPoint) *wire.MsgTx {
+	return lend.BuildPayment(outpoint, wire.NewTxOut(coin-firstFee, attackerScript))
+}
+
+func TestSpendThatPaysNoPayoutIsReportedAsATheft(t *testing.T) {
+	t.Parallel()
+	for name, createDeposit := range map[string]func(*fixture) wire.OutPoint{
+		"superfinal payout": func(f *fixture) wire.OutPoint { _, outpoint := f.releaseDeposit(); f.AnchorHead(); return outpoint },
+		"pending payout":    func(f *fixture) wire.OutPoint { _, outpoint := f.releaseDeposit(); return outpoint },
+		"credited deposit":  func(f *fixture) wire.OutPoint { _, outpoint := f.creditDeposit(); return outpoint },
+		"unclaimed deposit": func(f *fixture) wire.OutPoint { _, outpoint := f.mineDeposit(f.borrower, coin, 1); return outpoint },
+		"unregistered account": func(f *fixture) wire.OutPoint {
+			_, outpoint := f.mineDeposit(f.operator, coin, lend.MinConfirmations)
+			f.requireSuccess(f.operator.ClaimDeposit(f.t.Context(), f.operator.Address(), 0, outpoint))
+			return outpoint
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			outpoint := createDeposit(f)
+			f.runRounds()
+			log, fork := f.captureLog(), f.Pin
+			f.MineBlocks(1, buildTheft(outpoint))
+			for _, restartCustodian := range []func(){func() {}, f.restartWithState, f.replaceDisk} {
+				restartCustodian()
+				f.runRounds()
+				require.Contains(t, f.getPage("/healthz"), "stolen deposits: 1, including "+outpoint.String())
+				require.Contains(t, f.getPage("/metrics"), "\npinchain_custodian_stolen_deposits 1\n")
+			}
+			require.Contains(t, log.String(), `level=ERROR msg="a deposit is stolen" output=`+outpoint.String())
+			require.NotContains(t, log.String(), "payment is mined")
+
+			f.reorganizeChain(fork)
+			f.runRounds()
+			require.NotContains(t, f.getPage("/healthz"), "stolen")
+		})
+	}
+}
+
+func TestLargeTheftIsReportedAfterTheSpentWindowUntilItIsAcknowledged(t *testing.T) {
+	f := newFixture(t)
+	_, first := f.creditDeposit()
+	_, second := f.creditDeposit()
+	f.MineBlocks(lendtest.SpentWindow+1, bitcointest.NewTransaction([]wire.OutPoint{first, second}, slices.Repeat([]*wire.TxOut{wire.NewTxOut(1000, attackerScript)}, 50)...))
+	f.runRounds()
+	require.Contains(t, f.getPage("/healthz"), "stolen deposits: 2,")
+	f.config.AcknowledgedThefts = []wire.OutPoint{first}
+	f.restartWithState()
+	require.Contains(t, f.getPage("/healthz"), "stolen deposits: 1, including "+second.String())
+}
+
+func TestPaymentIsNoTheftEvenIfTheOnlyNodeHidesItsPayout(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	f.MineBlocks(1, f.requireRelease(outpoint, firstFee))
+	log := f.captureLog()
+	f.nodeByURL["honest"] = payoutHider{f.Node}
+	f.replaceDisk()
+	f.runRounds()
+	require.Empty(t, f.custodian.state.Payouts)
+	require.Contains(t, log.String(), "payment is mined")
+	require.NotContains(t, f.getPage("/healthz"), "stolen")
+}
+
+// payoutHider answers each listPayouts with an empty page.
+type payoutHider struct{ Node }
+
+func (n payoutHider) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	if binding := contracts.NewDolmenLend(); bytes.HasPrefix(message.Data, binding.GetABI().Methods["listPayouts"].ID) {
+		message.Data = binding.PackListPayouts(new(big.Int), new(big.Int))
+	}
+	return n.Node.CallContract(ctx, message, height)
+}
+
+func TestNoPaymentOfAnyPolicyIsATheft(t *testing.T) {
+	propertytest.Check(t, func(r *rapid.T) {
+		policy := FeePolicy{MaxFee: rapid.Int64Range(paymentVirtualBytes, 2000).Draw(r, "max fee")}
+		policy.MinFeeRate = rapid.Int64Range(1, policy.MaxFee/paymentVirtualBytes).Draw(r, "min fee rate")
+		order := lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: rapid.Uint64Range(0, 5000).Draw(r, "payee"), SurplusValue: rapid.Uint64Range(0, 5000).Draw(r, "surplus")}
+		for _, payment := range (paymentTerms{PayoutOrder: order, surplusScript: scriptHashPayee}).listPayments(policy) {
+			require.NoError(r, lend.CheckSpend(payment, &order, scriptHashPayee, uint64(policy.MaxFee)))
+		}
+	})
+}
+
+func TestOutdatedContractIsAProblemUntilItsUpgrade(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion2)
+	f.runRounds()
+	require.Contains(t, f.getPage("/healthz"), "outdated contract: the contract is outdated: it has version 2")
+	require.Contains(t, f.getPage("/metrics"), "\npinchain_custodian_contract_version 2\n")
+	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+	f.runRounds()
+	require.NotContains(t, f.getPage("/healthz"), "outdated")
+}
