@@ -49,7 +49,7 @@ func newNodeGroup(nodes *client.MultiClient, nodeCount int, verifier *client.Ver
 func (c *lendConnection) Close() { c.nodes.Close() }
 
 func (c *lendConnection) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
-	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) (pinapi.Pin, error) {
+	return lend.QueryAgreeingNodes(ctx, c, func(ctx context.Context, node lend.Node) (pinapi.Pin, error) {
 		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) (pinapi.Pin, error) {
 			return c.GetPin(ctx, block)
 		})
