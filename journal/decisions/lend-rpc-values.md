@@ -32,3 +32,5 @@ A list is verified page by page. Only the accounts of version 1 have no view, so
 `status` and `verify` sign nothing.
 
 With one `--rpc` node t is 0, so only the verified rows hold against it.
+
+The rows for printed values and for `wait-payout` are superseded: [queries now need t+1 nodes at one height](lend-snapshots.md).

@@ -33,3 +33,5 @@ Programs of 171c36d cannot continue a search, so their claim of such an output f
 
 **Tests.** `TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce`, `TestRegistrationLinksACreditOfVersion2`, `TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce` and `internal/lend/search_test.go`.
 `TestUnregisteredVersionAboveTheDefaultMaxFeeIsCreditedOnce` is expected to fail.
+
+The remaining cases are closed: [the upgrade now waits for earlier payments to settle](upgrade-before-settlement.md).

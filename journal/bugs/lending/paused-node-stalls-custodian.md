@@ -17,3 +17,5 @@
 A node that answered a dial and delayed every other request still cost 30 s for each task, until the probe [got a read](credit-search-exceeds-task-timeout.md).
 
 **Tests.** `TestRoundEndsAtANodeThatStopsAnswering` and `TestFailedTaskIsAProblemOnlyAfterARoundWithEveryNode`. `TestTaskThatTimesOutAtAResponsiveNodeSkipsNoLaterTask` excludes the first rejected design.
+
+A slow node and the false stale pin are [fixed separately](slow-node-lengthens-round.md).
