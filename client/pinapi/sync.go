@@ -48,6 +48,8 @@ const (
 type SyncStatus struct {
 	State NodeState `json:"state"`
 	Stage SyncStage `json:"stage"`
+	// Voting is absent on a follower.
+	Voting VotingState `json:"voting,omitempty"`
 	// Done and Total count external blocks, local blocks, signatures or bytes, as String shows.
 	Done  uint64 `json:"done"`
 	Total uint64 `json:"total"`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,10 +49,7 @@ func newStatusCommand() *cobra.Command {
 			} else {
 				err = printStatus(command, status, health)
 			}
-			if err == nil && status.Syncing {
-				return errors.New("the node is not ready: it is catching up or cut off, or the network has no quorum")
-			}
-			return err
+			return cmp.Or(err, checkReadiness(status))
 		},
 	}
 	flags := command.Flags()
@@ -85,9 +83,23 @@ func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, hea
 	return status, health, nil
 }
 
+// checkReadiness also requires that a validator votes, because a rolling restart takes the next one down once it succeeds.
+func checkReadiness(status pinapi.NodeStatus) error {
+	switch voting := status.Sync.Voting; {
+	case status.Syncing && voting != pinapi.VotingLostVotes:
+		return errors.New("the node is not ready: it is catching up or cut off, or the network has no quorum")
+	case voting.IsWithheld():
+		return errors.New("the node is not ready: " + voting.Describe())
+	default:
+		return nil
+	}
+}
+
 func describeReadiness(status pinapi.NodeStatus) string {
 	const warning = ": the values below may be old"
 	switch {
+	case !status.Syncing && status.Sync.Voting.IsWithheld():
+		return "answering, but not voting yet"
 	case !status.Syncing:
 		return "ready"
 	case status.ValidatorIndex >= 0 && status.ValidatorPeerCount+1 < status.Quorum:
@@ -135,6 +147,9 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	if status.ValidatorIndex >= 0 {
 		printRow("Validator", "index %d of %d", status.ValidatorIndex, status.ValidatorCount)
 		otherValidatorCount--
+	}
+	if status.Sync.Voting != "" {
+		printRow("Voting", "%s", status.Sync.Voting)
 	}
 	if status.Leader != nil && status.NextLeader != nil {
 		printRow("Leader", "index %d in term %d, next index %d", *status.Leader, status.Term, *status.NextLeader)

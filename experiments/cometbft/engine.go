@@ -23,6 +23,7 @@ import (
 
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -79,6 +80,9 @@ func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {
 
 // GetLeadership implements consensus.Engine. CometBFT has no terms.
 func (*Engine) GetLeadership() consensus.Leadership { return consensus.Leadership{} }
+
+// GetVotingState implements consensus.Engine, and reports none.
+func (*Engine) GetVotingState() pinapi.VotingState { return "" }
 
 // ListActivity implements consensus.Engine, and reports none.
 func (e *Engine) ListActivity() []consensus.Activity {

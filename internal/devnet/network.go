@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/powsim"
@@ -54,6 +56,9 @@ func Start(ctx context.Context, directory layout.Directory, config StartConfig) 
 	if err != nil {
 		return nil, err
 	}
+	if err := checkOriginalDirectory(directory, len(genesis.Validators)); err != nil {
+		return nil, err
+	}
 	network := &Network{Directory: directory}
 	if len(config.ExternalPeers) == 0 {
 		network.Simulator, err = powsim.StartCluster(ctx, powsim.ClusterConfig{
@@ -73,6 +78,25 @@ func Start(ctx context.Context, directory layout.Directory, config StartConfig) 
 		return nil, err
 	}
 	return network, nil
+}
+
+// checkOriginalDirectory fails if every validator's data is a copy, because none could then vote.
+func checkOriginalDirectory(directory layout.Directory, validatorCount int) error {
+	for index := range validatorCount {
+		_, configPath := NewValidatorSpec("", directory, index)
+		config, err := node.LoadConfig(configPath)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // The devnet has not run yet.
+		}
+		if err != nil {
+			return err
+		}
+		if status, err := config.ReadContinuityStatus(true); err != nil || status != continuity.StatusCopied {
+			return err
+		}
+	}
+	return fmt.Errorf("%s was copied or restored, so it may lack later blocks: to continue from it, run `pinchain recover resume-from-backup --config FILE` "+
+		"with the node.toml of each validator", directory)
 }
 
 func (n *Network) startValidators(count int, config StartConfig) error {

@@ -34,7 +34,12 @@ func (c currentEpoch) ListConnectedPeers() []quorum.ValidatorIndex {
 
 func (v *validator) getLeadership() consensus.Leadership { return v.getEpoch().engine.GetLeadership() }
 
-func (v *validator) getSyncStatus() pinapi.SyncStatus { return v.getEpoch().syncer.GetStatus() }
+func (v *validator) getSyncStatus() pinapi.SyncStatus {
+	e := v.getEpoch()
+	status := e.syncer.GetStatus()
+	status.Voting = e.engine.GetVotingState()
+	return status
+}
 
 func (v *validator) getPublisherStatus() pinapi.PublisherStatus {
 	if e := v.getEpoch(); !e.isFollower() {

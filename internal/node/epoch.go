@@ -226,8 +226,5 @@ func (v *validator) listEpochServices(e *epoch) serviceTable {
 	if !e.isFollower() {
 		services["pin"], services["anchor"], services["collectors"] = e.pins.Run, e.anchors.Run, e.collectors.Run
 	}
-	if !e.isFollower() && len(e.network.Validators) == 1 {
-		services["start marker"] = func(ctx context.Context) error { return v.writeStartMarker(ctx, e.network) }
-	}
 	return services
 }

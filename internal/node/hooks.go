@@ -54,9 +54,10 @@ type Parts struct {
 	IsUnfitToLead       func() bool
 	ObserveLeaderChange func()
 	Readiness           *readiness.Monitor
-	// Server is nil in the first call of Hooks.NewEngine.
-	Server *rpc.Server
-	Logger *slog.Logger
+	// IsFirstEngine is set, and Server is nil, in the first call of Hooks.NewEngine.
+	IsFirstEngine bool
+	Server        *rpc.Server
+	Logger        *slog.Logger
 }
 
 // NewEngine returns the node's consensus engine, which orders the payloads of parts.Application.
@@ -71,11 +72,10 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	if parts.Signer == nil {
 		return simplex.NewFollower(config), nil
 	}
-	config.HasCompleteLog = parts.Changes.HasCompleteLog()
-	config.Recovery = parts.Readiness
-	config.HasEarlierEpoch = parts.Readiness.HasDataOnlyBelow(parts.Network.GetFirstHeight()) && parts.Config.hasConsensusStoreBelow(parts.Network.Epoch())
-	config.IsKeyUnused = parts.Config.IsKeyUnused(parts.Keys)
-	config.HasFinalizedBlock = parts.Config.hasStartMarker(parts.Network)
+	config.HasCompleteLog, config.Recovery, config.Continuity = parts.Changes.HasCompleteLog(), parts.Readiness, parts.Config.LocateContinuity(parts.Keys)
+	if parts.IsFirstEngine && parts.Network.Epoch() > 0 {
+		config.PreviousDirectory = parts.Config.getConsensusDirectory(parts.Network.Epoch() - 1)
+	}
 	return simplex.Open(config)
 }
 
@@ -85,7 +85,7 @@ func (v *validator) getParts(e *epoch) Parts {
 		Config: v.config, Network: e.network, Keys: e.keys, Signer: e.signer, Mesh: e.mesh, Observer: v.observer,
 		Application: e.ordering.Application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.ordering.FindOldestDuty(time.Since(start)) },
-		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness,
+		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness, IsFirstEngine: v.getEpoch() == nil,
 		ObserveLeaderChange: func() {
 			current := e.engine.GetLeadership()
 			v.path.ObserveLeaders(current.Term)

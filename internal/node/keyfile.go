@@ -20,24 +20,30 @@ type keyFile struct {
 	IsProduction bool `json:"production,omitempty"`
 }
 
-// GenerateProductionKeyFile writes a random validator seed to path, and returns its keys.
+// GenerateProductionKeyFile writes a random validator seed to path, marks it as unused, and returns its keys.
 func GenerateProductionKeyFile(path string) (protocol.ValidatorKeys, error) {
-	return keyFile{Seed: generateSeed(), IsProduction: true}.write(path)
+	return generateKey(path, path, true)
 }
 
 // GenerateKeyFile is like GenerateProductionKeyFile, for a key that nodes accept only in a devnet.
 func GenerateKeyFile(path string) (protocol.ValidatorKeys, error) {
-	return WriteKeyFile(path, generateSeed())
+	return generateKey(path, path, false)
 }
 
-// WriteKeyFile is like GenerateKeyFile, with a given seed.
+// WriteKeyFile is like GenerateKeyFile, with a given seed. It does not mark the key as unused.
 func WriteKeyFile(path string, seed [32]byte) (protocol.ValidatorKeys, error) {
 	return keyFile{Seed: seed}.write(path)
 }
 
-func generateSeed() (seed [32]byte) {
-	rand.Read(seed[:])
-	return seed
+// generateKey writes a key to path, for the node whose key_file is mainKeyPath. The mark comes first, so that a crash leaves no key without it.
+func generateKey(path, mainKeyPath string, isProduction bool) (protocol.ValidatorKeys, error) {
+	file := keyFile{IsProduction: isProduction}
+	rand.Read(file.Seed[:])
+	keys := protocol.DeriveValidatorKeys(file.Seed)
+	if err := (Config{KeyFile: mainKeyPath}).LocateContinuity(keys).MarkKeyUnused(); err != nil {
+		return keys, err
+	}
+	return file.write(path)
 }
 
 func (f keyFile) write(path string) (protocol.ValidatorKeys, error) {

@@ -38,7 +38,7 @@ func GenerateNextKeyFile(config Config, network *protocol.Network) (path string,
 		return "", keys, err
 	}
 	path = getReplacementKeyPath(config.KeyFile, slices.Max(append(numbers, int(network.Epoch())))+1)
-	keys, err = keyFile{Seed: generateSeed(), IsProduction: !network.IsDevnet()}.write(path)
+	keys, err = generateKey(path, config.KeyFile, !network.IsDevnet())
 	return path, keys, err
 }
 

@@ -77,7 +77,7 @@ func (r storeRepairer) repairStore(ctx context.Context, cause error) error {
 
 func (c Config) describeSoleRestore(cause error) error {
 	return fmt.Errorf("%w; the network has no other validator, so restore %s, %s, %s.epochs and any sync.cold_directory from one backup, which loses the later blocks; "+
-		"keep the current ones, which may be the only copy, and do not start with empty ones, which begins a second history",
+		"keep the current ones, which may be the only copy, and then run `pinchain recover resume-from-backup`",
 		cause, c.DataDirectory, c.DerivedDirectory, c.KeyFile)
 }
 

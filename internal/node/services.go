@@ -78,11 +78,6 @@ func (v *validator) runConsensus(ctx context.Context, e *epoch) error {
 	if err := e.changes.WaitForDiscovery(ctx); err != nil {
 		return err
 	}
-	if !e.isFollower() {
-		if err := v.config.markKeyUsed(); err != nil {
-			return fmt.Errorf("record the first use of the key: %w", err)
-		}
-	}
 	return e.engine.Run(ctx)
 }
 

@@ -3,9 +3,9 @@ package node
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -33,14 +33,9 @@ func (c Config) getConsensusDirectory(epoch quorum.Epoch) string {
 	return c.JoinDataDirectory(fmt.Sprintf("consensus-%d", epoch))
 }
 
-// hasConsensusStoreBelow reports whether an earlier epoch has a consensus store. A backup that omits those has none.
-func (c Config) hasConsensusStoreBelow(epoch quorum.Epoch) bool {
-	for earlier := range epoch {
-		if _, err := os.Stat(c.getConsensusDirectory(earlier)); err == nil {
-			return true
-		}
-	}
-	return false
+// LocateContinuity returns the files which prove that the consensus stores have the votes of keys.
+func (c Config) LocateContinuity(keys protocol.ValidatorKeys) continuity.Files {
+	return continuity.Locate(c.KeyFile, c.DataDirectory, keys.Validator().IdentityKey)
 }
 
 // GetExternalDirectory returns the directory of the external headers and bodies.

@@ -71,9 +71,7 @@ func (v *validator) loadIdentity() (err error) {
 	}
 	keys, err := loadKeys(v.config.KeyFile, v.network.IsDevnet())
 	if errors.Is(err, fs.ErrNotExist) && v.config.isFollower() {
-		if keys, err = GenerateProductionKeyFile(v.config.KeyFile); err == nil {
-			err = v.config.MarkKeyUnused(keys)
-		}
+		keys, err = GenerateProductionKeyFile(v.config.KeyFile)
 	}
 	if err != nil {
 		return err
@@ -136,11 +134,16 @@ func (v *validator) openStores() (err error) {
 	}
 	v.observer.SetExecutedPin(v.chain.DurablePin())
 
+	isDiskContinuous, err := v.isDiskContinuous()
+	if err != nil {
+		return err
+	}
 	v.endAnchors, err = endscan.OpenGate(endscan.GateConfig{
 		Config: endscan.Config{
 			Network: v.network, Observer: v.observer, Peers: v.config.External.Peers, FS: vfs.Default, Directory: v.config.DataDirectory, Logger: v.getLogger("epochs"),
 		},
-		IsAnswering: func() bool { return v.readiness.CheckCurrent() == nil },
+		IsDiskContinuous: isDiskContinuous,
+		IsAnswering:      func() bool { return v.readiness.CheckCurrent() == nil },
 	})
 	if err != nil {
 		return err

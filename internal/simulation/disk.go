@@ -35,9 +35,17 @@ func (d *disk) clone() *disk {
 	return &cloned
 }
 
+// restoreBackup returns d as a restore leaves it. The node detects copied files, but not a block-level snapshot.
+// The parity of the height chooses between the two.
+func (d *disk) restoreBackup() *disk {
+	restored := d.clone()
+	restored.hasLostVotes = d.hasLostVotes || d.getHeight()%2 == 1
+	return restored
+}
+
 // enterEpoch skips to the end of chain, which is the parent payload of epoch.
 func (d *disk) enterEpoch(epoch quorum.Epoch, chain []finalizedPayload) {
-	d.epoch, d.log, d.hasLostVotes = epoch, nil, d.hasLostVotes || d.getHeight() == 0
+	d.epoch, d.log = epoch, nil
 	clear(d.archive)
 	for _, skipped := range chain[d.getHeight():] {
 		d.payloads, d.gapStart, d.gapEnd = append(d.payloads, skipped.SealedPayload), cmp.Or(d.gapStart, skipped.Height), skipped.Height

@@ -123,7 +123,7 @@ func (s *Simulation) injectFault() {
 		applyToGroup(func(h *host) { h.extraSyncTime, h.backup = limit/10, h.disk.clone() }),
 		applyToGroup(func(h *host) {
 			if slices.Contains(s.diskLosers, h) {
-				s.replaceDisk(h, drawElement(s.random, newDisk(), h.backup.clone()), s.drawDuration(limit))
+				s.replaceDisk(h, drawElement(s.random, newDisk(), h.backup.restoreBackup()), s.drawDuration(limit))
 			}
 		}),
 		func() { // The view of the lost votes is still open after so short a downtime.

@@ -77,6 +77,7 @@ type process struct {
 
 func (s *Simulation) addHost(key keyID) *host {
 	h := &host{key: key, disk: newDisk(), backup: newDisk()}
+	h.disk.hasLostVotes = false // The key is unused.
 	s.hosts = append(s.hosts, h)
 	s.startHost(h)
 	return h
@@ -106,7 +107,6 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 		p.runAfter(0, (*process).confirmEpochIsOpen)
 	}
 	if !p.isValidator() {
-		h.disk.hasLostVotes = false
 		return
 	}
 	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))

@@ -34,6 +34,7 @@ func (n *lenderNetwork) retireSoleValidator() copiedNode {
 	retiredDirectory := filepath.Join(n.t.TempDir(), "retired")
 	require.NoError(n.t, exec.Command("cp", "-a", n.directory.ValidatorDirectory(0), retiredDirectory).Run())
 	retired := n.configureNode(retiredDirectory, func(*node.Config) {})
+	runProgram(n.t, "pinchain", "recover", "resume-from-backup", "--config", retired.configPath)
 	startNodeProcess(n.t, n.getConfigPath(0))
 	n.waitForLaggedPin(n.validator)
 	rotateKeys(n.t, n.directory, 1)
@@ -116,6 +117,7 @@ func TestSnapshotFromRetiredKeysGivesNoAnswer(t *testing.T) {
 		config, err := node.LoadConfig(n.getPath(index, "node.toml"))
 		require.NoError(t, err)
 		copiedNode{Config: config, configPath: n.getPath(index, "node.toml")}.ignoreEndAnchors(t)
+		runProgram(t, "pinchain", n.listRecoverArguments(index, "resume-from-backup")...)
 		n.startValidator(index)
 	}
 	network, err := protocol.LoadNetwork(n.Directory.GenesisPath())

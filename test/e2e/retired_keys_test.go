@@ -144,6 +144,7 @@ func TestRetiredQuorumAnchorsASecondHistory(t *testing.T) {
 	n.mineUntilSuperfinal(n.validator, changedHeight)
 	process.Stop(honestProcess) // Both histories pay for anchors from one wallet.
 
+	runProgram(t, "pinchain", "recover", "resume-from-backup", "--config", retired.configPath)
 	retired.requireSuspension(t)
 	retired.ignoreEndAnchors(t)
 	retiredProcess, retiredNode := retired.startNode(t)

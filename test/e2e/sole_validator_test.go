@@ -6,13 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
@@ -99,12 +97,20 @@ func TestSoleValidatorWithAnEmptyDiskStartsNoSecondHistory(t *testing.T) {
 	runInParallel(t)
 	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
 	receipt := n.sendTransfer(0)
-	require.Eventually(t, func() bool {
-		paths, _ := filepath.Glob(n.getPath(0, "key.json.epochs", "*.started"))
-		return len(paths) == 1
-	}, waitTimeout, pollInterval)
 	n.killValidator(0)
-	n.requireSoleValidatorExit("lacks this validator's vote for block 1,", n.getPath(0, "data"), n.getPath(0, "derived"))
+	names := []string{"data", "derived"}
+	for _, name := range names {
+		require.NoError(t, os.Rename(n.getPath(0, name), n.getPath(0, name+".saved")))
+	}
+	for range 2 { // The stores that the first start creates must not permit the second.
+		n.startValidator(0)
+		n.requireNoReceipt(0, 0)
+		n.killValidator(0)
+	}
+	for _, name := range names {
+		require.NoError(t, os.RemoveAll(n.getPath(0, name)))
+		require.NoError(t, os.Rename(n.getPath(0, name+".saved"), n.getPath(0, name)))
+	}
 	n.requireSoleValidatorExit("lacks this validator's vote for block", n.getPath(0, "data", "consensus"))
 	n.startValidator(0)
 	n.waitUntil(0, isCurrent)
@@ -114,14 +120,19 @@ func TestSoleValidatorWithAnEmptyDiskStartsNoSecondHistory(t *testing.T) {
 func TestSoleValidatorWithOnlyItsKeyStartsNoSecondHistory(t *testing.T) {
 	runInParallel(t)
 	n := startSyncNetwork(t, 1, 1000, func(*node.Config) {})
-	receipt := n.sendTransfer(0)
-	n.killValidator(0, "data", "derived", "key.json.epochs")
+	n.sendTransfer(0)
+	n.killValidator(0, "data", "derived", "key.json.epochs", "key.json.continuity")
 	n.startValidator(0)
-	n.waitUntil(0, isCurrent)
-	_, err := n.Validators[0].Client.GetVerifiedReceipt(t.Context(), receipt.TxHash)
-	knownbug.ExpectFailure(t, "verified receipt is missing", func(t testing.TB) {
-		require.NotErrorIs(t, err, ethereum.NotFound, "the verified receipt is missing")
-	})
+	n.requireNoReceipt(0, 0)
+	require.Contains(t, runFailingProgram(t, "pinchain", "status", "--rpc", n.Validators[0].RPCURL), "pinchain recover start-new-chain")
+	require.Contains(t, runFailingProgram(t, "pinchain", n.listRecoverArguments(0, "start-new-chain")...), "stop the node first")
+
+	n.killValidator(0)
+	require.Contains(t, runFailingProgram(t, "pinchain", n.listRecoverArguments(0, "resume-from-backup")...), "data_directory has no block")
+	runProgram(t, "pinchain", n.listRecoverArguments(0, "start-new-chain")...)
+	n.startValidator(0)
+	n.nonce = 0
+	n.sendTransfer(0)
 }
 
 func TestSoleValidatorWithoutItsStateAndAColdFileExits(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -53,6 +54,8 @@ type Engine interface {
 	ListActivity() []Activity
 	// WatchVotedHeight is safe for concurrent use, and never blocks. The channel is closed when the result changes.
 	WatchVotedHeight() (VotedHeight, <-chan struct{})
+	// GetVotingState is safe for concurrent use.
+	GetVotingState() pinapi.VotingState
 	// Close releases the engine's storage, after Run and all other calls have returned.
 	Close() error
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // newRestoredValidator returns the only genesis validator on a disk from before the change that added a second, which runs.
@@ -203,17 +202,4 @@ func TestUnconnectedValidatorOffersToASample(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 3*offersPerInterval*intervalCount, offerCount, 2*intervalCount)
-}
-
-func TestRestoredQuorumThatIsCutOffDoesNotVote(t *testing.T) {
-	t.Parallel()
-	first, addresses := protocoltest.NewFixture(t, 1), reserveAddresses(t, 2)
-	startSuccessor(t, first, addresses[1])
-	restored := newService(t, first.Network, nil, first.Keys[0], 0, addresses)
-	restored.config.GetProgress = func() (protocol.Height, bool) { return 0, false }
-	startService(t, restored)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	err := restored.WaitForDiscovery(ctx)
-	knownbug.ExpectFailure(t, "consensus starts", func(t testing.TB) { require.Error(t, err, "consensus starts in the ended epoch") })
 }

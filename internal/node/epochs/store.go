@@ -105,11 +105,6 @@ func (s Store) WriteEnd(next *protocol.Network) error {
 	return StoreEnd(s.FS, s.Directory, next)
 }
 
-// WriteMarker durably creates the empty file name in CopyDirectory.
-func (s Store) WriteMarker(name string) error {
-	return writeFile(s.FS, s.FS.PathJoin(s.CopyDirectory, name), nil)
-}
-
 // StoreEnd durably stores next.PreviousEnd.
 func StoreEnd(filesystem vfs.FS, directory string, next *protocol.Network) error {
 	content := append([]byte{fileFormatVersion}, protocol.MustEncodeRLP(next.PreviousEnd)...)

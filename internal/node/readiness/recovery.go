@@ -29,12 +29,3 @@ func (m *Monitor) GetMaxShownHeight() protocol.Height {
 	defer m.mutex.Unlock()
 	return max(m.certifiedHeight, m.startHeight, m.recoveredHeight)
 }
-
-// HasDataOnlyBelow reports whether the node has blocks, all of them below height, and no sign of a loss.
-// The payload log alone proves nothing, because a node with an empty disk stores the last payload of each ended epoch.
-func (m *Monitor) HasDataOnlyBelow(height protocol.Height) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	heights := m.readHeights()
-	return !m.hasLostData && heights.Executed > 0 && max(m.startHeight, m.certifiedHeight) > 0 && max(heights.Finalized, heights.Executed) < height
-}

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/pinchain/pinchain/client/pinapi"
 )
 
@@ -18,11 +16,4 @@ func TestValidatorThatLostDataIsNotReadyDuringItsRecovery(t *testing.T) {
 		endRecovery(n.Monitor)
 		n.requireState(pinapi.StateCurrent)
 	}
-}
-
-func TestParentPayloadOnAnEmptyDiskIsNoEarlierEpoch(t *testing.T) {
-	n := newTestNode(t, 100*time.Millisecond, 9)
-	require.False(t, n.HasDataOnlyBelow(10))
-	n.executed = 1
-	require.True(t, n.HasDataOnlyBelow(10))
 }

@@ -81,9 +81,7 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	keyPath := filepath.Join(options.Directory, config.KeyFile)
 	keys, err := node.LoadProductionKeyFile(keyPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		if keys, err = node.GenerateProductionKeyFile(keyPath); err == nil {
-			err = node.Config{KeyFile: keyPath, DataDirectory: filepath.Join(options.Directory, config.DataDirectory)}.MarkKeyUnused(keys)
-		}
+		keys, err = node.GenerateProductionKeyFile(keyPath)
 	}
 	if err != nil {
 		return nil, err

@@ -189,7 +189,6 @@ func TestGenesisRefusesAMainnetPeerThatIsStillSyncing(t *testing.T) {
 
 func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
 	options := newNodeOptions(t, 0)
-	dataDirectory := filepath.Join(options.Directory, node.DefaultConfig().DataDirectory)
 	for _, isKeyNew := range []bool{true, false} {
 		_, err := InitializeNode(options)
 		require.NoError(t, err)
@@ -197,8 +196,10 @@ func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
 		require.NoError(t, err)
 		keys, err := node.LoadKeyFile(config.KeyFile)
 		require.NoError(t, err)
-		require.Equal(t, isKeyNew, config.IsKeyUnused(keys))
-		require.NoError(t, os.RemoveAll(dataDirectory))
+		isUnused, err := config.LocateContinuity(keys).MaySkipPermission(false)
+		require.NoError(t, err)
+		require.Equal(t, isKeyNew, isUnused)
+		require.NoError(t, os.RemoveAll(config.KeyFile+".continuity"))
 		require.NoError(t, os.Remove(filepath.Join(options.Directory, ConfigFileName)))
 	}
 }

@@ -20,3 +20,5 @@ The halt cannot be fixed either. Let A have an empty disk and D be down, while B
 **Changed test.** `TestEngineSurvivesDiskLossAndFullRestart` stopped a second validator of 4 before the empty one had polled it, and expected blocks, which is the bug. It now stops that validator as soon as the recovery ends.
 
 **Tests.** `TestEmptyLogDoesNotCountInItsOwnPoll`, `TestLogThatLacksACertifiedVoteDoesNotCountInItsOwnPoll`, `TestLossOfVotesOutlastsARestart`, `TestBackupWithoutConsensusStoresIsNoEarlierEpoch`, `TestOwnHeightGrantsNoLeaseAfterADataLoss`. The simulation stores the flag too, and passes with its seeds unchanged.
+
+**Later.** The first proof above holds only for snapshots: the [continuity record](../../decisions/continuity-record.md) detects restored files and an empty disk in a new epoch. The halt is now tested as the intended behavior.

@@ -12,3 +12,5 @@
 and any other continuation is the second history that anchors must expose. The runbook now says so.
 
 **Test.** None in the repository. The tester's script resumes when the stores are kept.
+
+**Later.** Such a restore now also needs a [permission](../../decisions/continuity-record.md).

@@ -18,3 +18,5 @@ A marker that precedes the first vote would refuse a node that crashed between t
 **Cost.** One empty file for each epoch with a single validator. To discard such a chain and keep its genesis file, the operator must delete that file too.
 
 **Tests.** `TestSoleValidatorWithAnEmptyDiskStartsNoSecondHistory` and `TestSoleValidatorResumesOnlyWithItsLastVotes` failed without the fix.
+
+**Later.** The [continuity record](../../decisions/continuity-record.md) replaced the marker, and a sole validator with only its key now waits for its operator.

@@ -20,3 +20,5 @@ A [later fix](../consensus/offers-flood-unconnected-validators.md) lowered the r
 **Cost.** A validator votes 1.5 s later after each start. Each such former address gets 10 connection attempts a second for good. A public request times out after 6 s instead of 3. No format changes. Validators of the previous release offer too rarely for that wait.
 
 **Tests.** `TestRestoredQuorumLearnsTheEndBeforeItVotes`, `TestCurrentValidatorAcceptsAnOfferedEnd`, `TestRemovedQuorumIsOfferedTheEnd`, `TestFormerAddressesAreThoseOfAPossibleQuorum`, `TestUnansweredOfferDoesNotDelayTheNextOne`, `TestOfferOnASlowLinkProlongsTheWait`, `TestValidatorThatCatchesUpDoesNotClaimAnOpenEpoch`.
+
+**Later.** A restore from files does differ from a restart, so the [continuity record](../../decisions/continuity-record.md) makes such a quorum wait.

@@ -8,8 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -27,12 +29,10 @@ type Config struct {
 	Directory string
 	// HasCompleteLog is MachineConfig.HasCompleteLog.
 	HasCompleteLog bool
-	// HasEarlierEpoch states that the disk ends in an earlier epoch, which explains an empty Directory.
-	HasEarlierEpoch bool
-	// IsKeyUnused states that Signer has never voted, which explains it too.
-	IsKeyUnused bool
-	// HasFinalizedBlock states that the epoch has a finalized block, even if Application has none.
-	HasFinalizedBlock bool
+	// Continuity proves that Directory has the votes of Signer.
+	Continuity continuity.Files
+	// PreviousDirectory is Directory of the previous epoch, or empty if there is none or its engine may still be open.
+	PreviousDirectory string
 	Recovery          RecoveryObserver
 	leadership.Settings
 	GetTopology func() collectors.Topology
@@ -59,11 +59,13 @@ type RecoveryObserver interface {
 
 // Engine runs a Machine on a real clock, network and disk. Run may be called once.
 type Engine struct {
-	config    Config
-	store     *store
-	transport *transport
-	leaders   watch.Value[ReportLeaders]
-	activity  watch.Value[[]consensus.Activity]
+	config     Config
+	store      *store
+	continuity *continuity.Tracker
+	voting     watch.Value[pinapi.VotingState]
+	transport  *transport
+	leaders    watch.Value[ReportLeaders]
+	activity   watch.Value[[]consensus.Activity]
 	// hasLostVotes and hasLostData are those of MachineConfig.
 	hasLostVotes, hasLostData bool
 	// deliveredHeight is 0 until the first delivery.
@@ -81,16 +83,8 @@ func Open(config Config) (*Engine, error) {
 	}
 	store.archiveRetention.HeightCount = config.RetainedBlocks
 	e := &Engine{config: config, store: store, transport: newTransport(config)}
-	if !config.HasCompleteLog {
-		if e.hasLostVotes, err = store.loadLostVotes(!config.HasEarlierEpoch && !config.IsKeyUnused); err == nil {
-			e.hasLostData, err = store.loadLostData()
-		}
-		if err != nil {
-			return nil, errors.Join(err, e.Close())
-		}
-	}
-	if e.hasLostVotes || e.hasLostData {
-		config.Recovery.RecordDataLoss()
+	if err := e.checkContinuity(); err != nil {
+		return nil, errors.Join(err, e.Close())
 	}
 	e.activity.Store(make([]consensus.Activity, config.Network.ValidatorSet.Size()))
 	openFollowerService(config, e.serveFollower)

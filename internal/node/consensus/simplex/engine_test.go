@@ -3,9 +3,11 @@ package simplex
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -14,15 +16,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const (
@@ -83,13 +86,12 @@ func (c *hashChain) ReadPayload(height protocol.Height) ([]byte, error) {
 }
 
 type testValidator struct {
-	chain    *hashChain
-	hints    hashHints
-	disk     *vfs.MemFS
-	engine   *Engine
-	recovery recoveryRecorder
-	// isKeyUnused holds until the first start, as after `pinchain init`.
-	isKeyUnused bool
+	chain      *hashChain
+	hints      hashHints
+	disk       *vfs.MemFS
+	engine     *Engine
+	recovery   recoveryRecorder
+	continuity continuity.Files
 	// stop returns the result of Run, and stopped is closed once Run has returned.
 	stop    func() error
 	stopped chan struct{}
@@ -107,14 +109,22 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 	fixture := protocoltest.NewFixture(t, validatorCount)
 	c := &testCluster{Cluster: p2ptest.NewCluster(t, fixture), t: t, fixture: fixture}
 	for range validatorCount {
-		c.validators = append(c.validators, &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem(), isKeyUnused: true})
+		v := newEmptyValidator(t)
+		require.NoError(t, v.continuity.MarkKeyUnused())
+		c.validators = append(c.validators, v)
 	}
 	return c
 }
 
+// newEmptyValidator returns a validator that has only a copy of its key.
+func newEmptyValidator(t *testing.T) *testValidator {
+	files := continuity.Locate(filepath.Join(t.TempDir(), "key.json"), t.TempDir(), make([]byte, ed25519.PublicKeySize))
+	return &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem(), continuity: files}
+}
+
 func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
-		Recovery: &c.validators[index].recovery, IsKeyUnused: c.validators[index].isKeyUnused,
+		Recovery: &c.validators[index].recovery, Continuity: c.validators[index].continuity,
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
 		Directory: testDirectory, Application: c.validators[index].chain, Hints: &c.validators[index].hints, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
@@ -140,7 +150,7 @@ func (c *testCluster) startValidators(indexes ...int) {
 			return errors.Join(runErr, engine.Close())
 		})
 		v := c.validators[index]
-		v.engine, v.stop, v.stopped, v.isKeyUnused = engine, stop, stopped, false
+		v.engine, v.stop, v.stopped = engine, stop, stopped
 		c.t.Cleanup(func() { _ = stop() })
 		c.StartMesh(index)
 	}
@@ -184,7 +194,7 @@ func TestEngineSurvivesDiskLossAndFullRestart(t *testing.T) {
 
 	c.cutPower(3)
 	c.waitForBlocks(3*retainedBlocks, 0, 1, 2)
-	c.validators[3] = &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem()}
+	c.validators[3] = newEmptyValidator(t)
 	c.startValidators(3)
 	c.waitForRecovery()
 	c.cutPower(2)
@@ -200,9 +210,9 @@ func TestEngineSurvivesDiskLossAndFullRestart(t *testing.T) {
 // expectHaltUntilRestart starts validator 3, whose store is empty, while validator 2 is down.
 func (c *testCluster) expectHaltUntilRestart() {
 	c.startValidators(3)
-	knownbug.ExpectFailure(c.t, "recovery of validator 3", func(t testing.TB) {
-		require.Eventually(t, func() bool { return !c.validators[3].recovery.hasLostData.Load() }, 3*time.Second, time.Millisecond, "recovery of validator 3")
-	})
+	isRecovered := func() bool { return !c.validators[3].recovery.hasLostData.Load() }
+	require.Never(c.t, isRecovered, 3*time.Second, time.Millisecond, "validator 3 voted without the reply of validator 2")
+	require.Equal(c.t, pinapi.VotingLostVotes, c.validators[3].engine.GetVotingState())
 	c.startValidators(2)
 	c.waitForRecovery()
 	c.waitForBlocks(5, 0, 1, 2, 3)
@@ -213,7 +223,7 @@ func TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown(t *testing.T) {
 	c.startValidators(0, 1, 2, 3)
 	c.waitForBlocks(5, 0, 1, 2, 3)
 	c.cutPower(2, 3)
-	c.validators[3] = &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem()}
+	c.validators[3] = newEmptyValidator(t)
 	c.expectHaltUntilRestart()
 }
 
@@ -224,7 +234,8 @@ func TestFirstStartOfAKeyCompletesAQuorum(t *testing.T) {
 			c.startValidators(0, 1, 2)
 			c.waitForBlocks(5, 0, 1, 2)
 			c.cutPower(2)
-			if c.validators[3].isKeyUnused = isKeyUnused; !isKeyUnused {
+			if !isKeyUnused {
+				c.validators[3] = newEmptyValidator(t)
 				c.expectHaltUntilRestart()
 				return
 			}
@@ -264,8 +275,8 @@ func TestPruningTheLogKeepsEvidenceAndLaterViews(t *testing.T) {
 	records := []Record{{Vote: &Vote{Ballot: NewNullifyBallot(1, 1)}}, {Vote: &Vote{Ballot: NewNullifyBallot(1, 2)}}, {Vote: &Vote{Ballot: NewNullifyBallot(2, 2)}}}
 	evidence := Evidence{Signer: 7, First: *records[0].Vote, Second: Vote{Ballot: Ballot{Finalize, BlockRef{View: 1, Height: 1}}}}
 	require.NoError(t, engine.store.writeEvidence(evidence))
-	require.NoError(t, engine.store.writeLog(WriteLog{Records: records}))
-	require.NoError(t, engine.store.writeLog(WriteLog{PruneBelow: secondTermView}))
+	require.NoError(t, engine.commitWrite(WriteLog{Records: records}))
+	require.NoError(t, engine.commitWrite(WriteLog{PruneBelow: secondTermView}))
 
 	remaining, err := readValues[Record](engine.store, logPrefix)
 	require.NoError(t, err)

@@ -55,8 +55,7 @@ func (m *Machine) logBlock(ref BlockRef, block *Block) {
 // flushLog starts the next write. A block waits for its vote, because verification is faster than a second fsync.
 func (m *Machine) flushLog() {
 	l := &m.log
-	// The certificates of the first poll bound every lost vote, so a log that holds them needs no further such poll.
-	hasLostVotes := m.recovery.hasLostVotes && m.recovery.barrierView == 0
+	hasLostVotes := m.recovery.hasUnboundedLoss()
 	if l.writing == nil && (hasLostVotes != l.hasLostVotes || len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
 		if l.obsoleteBelow >= l.prunedBelow+pruneStepViews {
 			l.prunedBelow = l.obsoleteBelow
@@ -113,10 +112,10 @@ func (m *Machine) replayLog(records []Record) {
 		return cmp.Or(cmp.Compare(a.View, b.View), cmp.Compare(a.Height, b.Height), cmp.Compare(a.Kind, b.Kind))
 	})
 	for _, vote := range votes {
-		m.recordOwnVote(vote)
-		m.countDurableVote(vote)
-		if vote.Kind.isForBlock() {
+		if vote.Kind.isForBlock() { // First, because the vote of a sole validator completes a certificate.
 			m.recovery.loggedView = max(m.recovery.loggedView, vote.View)
 		}
+		m.recordOwnVote(vote)
+		m.countDurableVote(vote)
 	}
 }

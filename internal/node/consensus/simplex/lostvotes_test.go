@@ -1,20 +1,19 @@
 package simplex
 
 import (
-	"log/slog"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type recoveryRecorder struct{ hasLostData atomic.Bool }
@@ -49,11 +48,22 @@ func TestEmptyLogDoesNotCountInItsOwnPoll(t *testing.T) {
 	}
 }
 
-func TestQuorumOfEmptyLogsStartsAnEpoch(t *testing.T) {
+func TestEmptyLogDoesNotCountInItsOwnPollOfAnEpochWithoutBlocks(t *testing.T) {
 	h := newHarness(t, 4)
 	h.log, h.hasLostVotes = nil, true
 	h.restartMachine()
-	require.Equal(t, 2, h.countRepliesUntilRecovery(h.signCertificate(NewComplainBallot(2))))
+	require.Equal(t, 3, h.countRepliesUntilRecovery(h.signCertificate(NewComplainBallot(2))))
+}
+
+func TestValidatorWithLostVotesRepliesOnlyAfterItsFirstPoll(t *testing.T) {
+	h := newHarness(t, 4)
+	h.hasLostVotes = true
+	h.restartMachine()
+	h.receiveMessage(h.peers[0], &RecoveryRequest{})
+	require.Empty(t, listSent[*RecoveryReply](h))
+	h.answerPoll(RecoveryReply{})
+	h.receiveMessage(h.peers[0], &RecoveryRequest{})
+	require.Len(t, listSent[*RecoveryReply](h), 1)
 }
 
 func TestLogThatLacksACertifiedVoteDoesNotCountInItsOwnPoll(t *testing.T) {
@@ -72,35 +82,90 @@ func TestLogThatLacksACertifiedVoteDoesNotCountInItsOwnPoll(t *testing.T) {
 	}
 }
 
+// startsWithLoss opens the engine of validator 0, commits writes and closes it. It reports whether Open found a loss.
+func (c *testCluster) startsWithLoss(previousDirectory string, writes ...WriteLog) bool {
+	var recorder recoveryRecorder
+	v := c.validators[0]
+	engine, err := Open(Config{
+		Network: c.fixture.Network, Signer: c.fixture.Signers[0], Mesh: p2ptest.NewCluster(c.t, c.fixture).Meshes[0], FS: v.disk, Directory: testDirectory,
+		PreviousDirectory: previousDirectory, Continuity: v.continuity, Application: v.chain, Recovery: &recorder, Logger: discardLogger,
+	})
+	require.NoError(c.t, err)
+	for _, write := range writes {
+		require.NoError(c.t, engine.commitWrite(write))
+	}
+	require.NoError(c.t, engine.Close())
+	return recorder.hasLostData.Load()
+}
+
 func TestLossOfVotesOutlastsARestart(t *testing.T) {
-	fixture, filesystem := protocoltest.NewFixture(t, 1), vfs.NewMem()
-	isKeyUnused := false
-	// openEngine reports whether Open found a loss.
-	openEngine := func(directory string, hasEarlierEpoch bool, writes ...WriteLog) bool {
-		var recorder recoveryRecorder
-		engine, err := Open(Config{
-			Network: fixture.Network, Signer: fixture.Signers[0], Mesh: p2ptest.NewCluster(t, fixture).Meshes[0], FS: filesystem, Directory: directory,
-			HasEarlierEpoch: hasEarlierEpoch, IsKeyUnused: isKeyUnused, Recovery: &recorder, Logger: slog.New(slog.DiscardHandler),
+	c := newTestCluster(t, 1)
+	require.False(t, c.startsWithLoss(""), "the key is unused")
+	require.False(t, c.startsWithLoss(""))
+
+	c.validators[0] = newEmptyValidator(t)
+	require.True(t, c.startsWithLoss(""))
+	require.True(t, c.startsWithLoss("", WriteLog{Records: []Record{{Vote: &Vote{Ballot: NewComplainBallot(2)}}}, HasLostVotes: true}))
+	require.True(t, c.startsWithLoss("", WriteLog{HasLostData: true}))
+	require.True(t, c.startsWithLoss("", WriteLog{}))
+	require.False(t, c.startsWithLoss("", WriteLog{HasLostVotes: true}))
+	require.True(t, c.startsWithLoss(""))
+}
+
+func TestStoreOfAnEarlierReleaseIsAdoptedOnce(t *testing.T) {
+	const previousDirectory = "previous"
+	vote := Record{Vote: &Vote{Ballot: NewComplainBallot(2)}}
+	for name, test := range map[string]struct {
+		directory                string
+		key                      []byte
+		value                    any
+		hasPayloads, isAdoptable bool
+	}{
+		"votes":                          {directory: testDirectory, key: encodeRecordKey(vote), value: &vote, isAdoptable: true},
+		"no loss":                        {directory: testDirectory, key: []byte{recoveryPrefix}, value: false, isAdoptable: true},
+		"lost votes":                     {directory: testDirectory, key: []byte{recoveryPrefix}, value: true},
+		"previous epoch":                 {directory: previousDirectory, key: encodeRecordKey(vote), value: &vote, isAdoptable: true},
+		"previous epoch, later blocks":   {directory: previousDirectory, key: encodeRecordKey(vote), value: &vote, hasPayloads: true},
+		"no store in the previous epoch": {directory: "other", key: encodeRecordKey(vote), value: &vote},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, v := newTestCluster(t, 1), newEmptyValidator(t)
+			c.validators[0] = v
+			if test.hasPayloads {
+				v.chain.delivered.Store([][]byte{{1}})
+			}
+			legacy, err := openStore(v.disk, test.directory, c.fixture.Network, discardLogger)
+			require.NoError(t, err)
+			require.NoError(t, legacy.db.Set(test.key, protocol.MustEncodeRLP(test.value), pebble.Sync))
+			require.NoError(t, legacy.db.Close())
+			backup := v.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+			for range 2 {
+				require.Equal(t, !test.isAdoptable, c.startsWithLoss(previousDirectory))
+			}
+			v.disk = backup
+			require.True(t, c.startsWithLoss(previousDirectory))
 		})
-		require.NoError(t, err)
-		for _, write := range writes {
-			require.NoError(t, engine.store.writeLog(write))
-		}
-		require.NoError(t, engine.Close())
-		return recorder.hasLostData.Load()
 	}
-	require.True(t, openEngine("lost", false))
-	require.True(t, openEngine("lost", true, WriteLog{Records: []Record{{Vote: &Vote{Ballot: NewComplainBallot(2)}}}, HasLostVotes: true}))
-	require.True(t, openEngine("lost", true, WriteLog{HasLostData: true}))
-	require.True(t, openEngine("lost", true, WriteLog{}))
-	require.False(t, openEngine("lost", false))
+}
 
-	require.False(t, openEngine("next epoch", true))
-	require.False(t, openEngine("next epoch", false))
-
-	for _, isKeyUnused = range []bool{true, false} {
-		require.False(t, openEngine("first start", false))
+func TestPermittedValidatorsResumeFromBackupsOfDifferentAges(t *testing.T) {
+	c := newTestCluster(t, 4)
+	var backups []*testValidator
+	for index := range 3 {
+		c.startValidators(0, 1, 2)
+		c.waitForBlocks(3*pipelineDepth, 0, 1, 2)
+		c.cutPower(0, 1, 2)
+		backup := newEmptyValidator(t)
+		backup.disk = c.validators[index].disk.CrashClone(vfs.CrashCloneCfg{})
+		backup.chain.delivered.Store(c.validators[index].chain.delivered.Load())
+		backups = append(backups, backup)
 	}
+	for index, backup := range backups {
+		require.NoError(t, backup.continuity.Permit(0))
+		c.validators[index] = backup
+	}
+	c.startValidators(0, 1, 2)
+	c.waitForBlocks(5, 2, 1, 0)
 }
 
 func TestFinalizeVoteThatARecoveryExplainsIsNoEvidence(t *testing.T) {
@@ -178,24 +243,14 @@ func TestRecoveredHeightOmitsTheRepetitionsOfTheLastPayload(t *testing.T) {
 	require.Equal(t, last.Height, r.getChainHeight(ReportRecoveredBlock{Height: ref.Height}))
 }
 
-func TestEmptyLogVotesWhileAnotherValidatorIsDown(t *testing.T) {
-	h := newHarness(t, 4)
-	_, ref := h.newBlock(firstView, genesisRef, "a")
-	h.log, h.hasLostVotes = nil, true
-	h.restartMachine()
-	replyCount := h.countRepliesUntilRecovery(h.signCertificate(Ballot{Finalize, ref}))
-	knownbug.ExpectFailure(t, "required replies", func(t testing.TB) { require.Equal(t, 2, replyCount, "required replies") })
-}
-
 func TestOldLogThatNoCertificateExposesDoesNotCountInItsOwnPoll(t *testing.T) {
 	h := newHarness(t, 4)
 	recordCount := len(h.log)
 	h.receiveProposal(firstView, genesisRef, "a")
 	require.Greater(t, len(h.log), recordCount)
-	h.log = h.log[:recordCount]
+	h.log, h.hasLostVotes = h.log[:recordCount], true
 	h.restartMachine()
-	replyCount := h.countRepliesUntilRecovery()
-	knownbug.ExpectFailure(t, "required replies", func(t testing.TB) { require.Equal(t, 3, replyCount, "required replies") })
+	require.Equal(t, 3, h.countRepliesUntilRecovery())
 }
 
 func TestSoleValidatorResumesOnlyWithItsLastVotes(t *testing.T) {

@@ -31,8 +31,10 @@ type MachineConfig struct {
 	Records []Record
 	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. The validator then votes at once.
 	HasCompleteLog bool
-	// HasLostVotes is that of the last WriteLog. For a new log, it is set unless the disk holds an earlier epoch or the key is unused.
+	// HasLostVotes is set unless the log is proven to continue the one that the key last wrote, with a WriteLog.HasLostVotes of false.
 	HasLostVotes bool
+	// IsLossAccepted states that the operator has accepted any loss of votes, so that a certificate which shows one changes nothing.
+	IsLossAccepted bool
 	// HasLostData is that of the last WriteLog. It is set from a loss of votes until DeliveredHeight covers every lost block.
 	HasLostData bool
 	// DeliveredHeight is the height of the application's last durable payload.
@@ -98,7 +100,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		leaders:    leaderState{monitor: leadership.NewMonitor(config.Settings, set.MaxFaulty(), now)},
 		succession: newSuccessionState(config.Network),
 		pace:       pace{voteAt: -noDeadline},
-		recovery:   recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, hasLostVotes: config.HasLostVotes, hasLostData: config.HasLostVotes || config.HasLostData},
+		recovery:   newRecovery(config),
 		log:        logBuffer{hasLostVotes: config.HasLostVotes},
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),
@@ -106,6 +108,12 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 	m.replayLog(config.Records)
 	m.postponeStallPoll()
 	return m
+}
+
+func newRecovery(config MachineConfig) recovery {
+	r := recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, isLossAccepted: config.IsLossAccepted}
+	r.hasLostVotes, r.hasLostData = config.HasLostVotes, config.HasLostVotes || config.HasLostData
+	return r
 }
 
 // GetDeadline returns the time at which the machine needs a Tick. Any Step may change it.

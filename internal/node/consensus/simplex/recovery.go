@@ -11,8 +11,8 @@ import (
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
 // until the network has finalized a later one, unless a further poll shows that it does not advance.
 type recovery struct {
-	isActive, hasCompleteLog bool
-	// hasLostVotes is set until the recovery ends if the log was empty, or if a certificate has a vote that it lacks.
+	isActive, hasCompleteLog, isLossAccepted bool
+	// hasLostVotes is set until the recovery ends if the log is not proven current, or if a certificate has a vote that it lacks.
 	hasLostVotes bool
 	// hasLostData is set if the node may have shown blocks that it lacks. None is above recoveredRef, once the recovery has ended.
 	hasLostData     bool
@@ -61,12 +61,18 @@ func (m *Machine) advanceRecovery() {
 	}
 }
 
-// getPollThreshold returns the number of replies that end a poll, with this validator's own. That one proves nothing
-// after a loss of votes, so the others must then include f+1 signers of any earlier certificate.
-// An epoch in which no reply shows a notarization is new, so that every log is empty.
+// hasUnboundedLoss reports whether this validator may have signed certificates that it does not know. Its reply then
+// counts in no poll. The certificates of its own first poll bound every lost vote, and so end this state.
+func (r *recovery) hasUnboundedLoss() bool { return r.hasLostVotes && r.barrierView == 0 }
+
+// countRequiredPeers returns how many other validators must reply to one that has lost votes, so that they include
+// f+1 signers of any earlier certificate. A sole validator has too few.
+func countRequiredPeers(set *quorum.Set) int { return set.Size() - set.Quorum() + set.WeakQuorum() }
+
+// getPollThreshold returns the number of replies that end a poll, with this validator's own.
 func (m *Machine) getPollThreshold() int {
-	if r := &m.recovery; r.hasLostVotes && r.barrierView == 0 && m.notarized.View > 0 {
-		return min(m.set.Size()-m.set.Quorum()+m.set.WeakQuorum()+1, m.set.Size())
+	if m.recovery.hasUnboundedLoss() {
+		return countRequiredPeers(m.set) + 1
 	}
 	return m.set.Quorum()
 }
@@ -74,7 +80,7 @@ func (m *Machine) getPollThreshold() int {
 // detectLostVote restarts the recovery if certificate proves the disk old: a vote is logged before it is sent.
 func (m *Machine) detectLostVote(certificate *Certificate) {
 	r := &m.recovery
-	if r.isActive && !r.hasLostVotes && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
+	if r.isActive && !r.hasLostVotes && !r.isLossAccepted && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
 		r.hasLostVotes, r.hasLostData = true, true
 		m.emit(ReportLostVotes{})
 		if r.barrierView > 0 {
@@ -180,7 +186,7 @@ func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
 }
 
 func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
-	if m.reserveReply(from, 0) {
+	if !m.recovery.hasUnboundedLoss() && m.reserveReply(from, 0) {
 		m.emit(Send{from, &RecoveryReply{
 			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
 			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from, m.peers[from].lastVotes[Nullify]),

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -55,18 +56,14 @@ func (r *runtime) run(ctx context.Context) error {
 	if err := r.checkSoleValidatorVotes(records, deliveredHeight); err != nil {
 		return err
 	}
-	if deliveredHeight > 0 && len(records) == 0 {
-		r.config.Logger.Warn("the consensus store is empty but the payload log is not: this validator needs the certificates of its peers to continue",
-			"directory", r.config.Directory, "height", deliveredHeight)
-	}
 	if r.hasLostVotes {
-		r.config.Logger.Info("the consensus store is new or old: if the epoch has blocks, this validator votes once enough of the others have replied")
+		r.reportLostVotes(r.continuity.GetLossCause())
 	}
 	machine := NewMachine(MachineConfig{
 		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
 		Settings: r.config.Settings, GetTopology: r.config.GetTopology, MaxDirectBytes: maxDirectBytes,
 		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, DeliveredHeight: deliveredHeight,
-		HasLostVotes: r.hasLostVotes, HasLostData: r.hasLostData,
+		HasLostVotes: r.hasLostVotes, HasLostData: r.hasLostData, IsLossAccepted: r.continuity.HasPermission(),
 	}, 0)
 	r.transport.isStarted.Store(true)
 
@@ -84,9 +81,6 @@ func (r *runtime) run(ctx context.Context) error {
 // checkSoleValidatorVotes fails if the only validator has lost votes, which no peer can return. It has voted
 // for every finalized block, and the log keeps the votes from the view of the last one.
 func (r *runtime) checkSoleValidatorVotes(records []Record, finalizedHeight protocol.Height) error {
-	if r.config.HasFinalizedBlock {
-		finalizedHeight = max(finalizedHeight, 1)
-	}
 	if r.config.Network.ValidatorSet.Size() > 1 || finalizedHeight == 0 || slices.ContainsFunc(records, func(record Record) bool {
 		return record.Vote != nil && record.Vote.Kind.isForBlock() && record.Vote.Height >= finalizedHeight
 	}) {
@@ -160,6 +154,9 @@ func (r *runtime) performEffect(effect Effect) {
 	case Broadcast:
 		r.transport.broadcastMessage(effect.Message)
 	case WriteLog:
+		if !effect.HasLostVotes && r.voting.Load() == pinapi.VotingLostVotes {
+			r.voting.Store(pinapi.VotingRecovering)
+		}
 		r.logWrites <- effect
 	case BuildPayload, VerifyPayload:
 		r.applicationCalls <- effect
@@ -174,12 +171,13 @@ func (r *runtime) performEffect(effect Effect) {
 		r.leaders.Store(effect)
 		r.config.ObserveLeaderChange()
 	case ReportLostVotes:
-		r.config.Logger.Warn("the consensus store is old, because a certificate has a vote that it lacks: this validator votes once enough of the others have replied")
+		r.reportLostVotes(errors.New("a certificate has a vote that the consensus store lacks"))
 		r.config.Recovery.RecordDataLoss()
 	case ReportRecoveredBlock:
 		r.config.Recovery.RecordRecovery(r.getChainHeight(effect))
 	case ReportRecovery:
 		r.config.Logger.Info("consensus recovery finished", "view", effect.View, "network_stalled", effect.IsStalled)
+		r.voting.Store(pinapi.VotingActive)
 	}
 }
 
@@ -194,7 +192,7 @@ func (r *runtime) getChainHeight(block ReportRecoveredBlock) protocol.Height {
 }
 
 func (r *runtime) writeLog(_ context.Context, write WriteLog) error {
-	if err := r.store.writeLog(write); err != nil {
+	if err := r.commitWrite(write); err != nil {
 		return fmt.Errorf("append to the write-ahead log: %w", err)
 	}
 	r.completions <- LogSynced{}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -24,7 +25,8 @@ import (
 //	| 'l' | view | 'b' | digest, 32 |  Record with a block
 //	| 'l' | view | 'c' | vote kind |   Record with a certificate
 //	| 'l' | view | 'v' | vote kind |   Record with an own vote
-//	| 'r' |                            WriteLog.HasLostVotes of the last write
+//	| 'm' |                            continuity.Mark of the last write
+//	| 'r' |                            WriteLog.HasLostVotes, from a release without marks
 //
 // The key of a nullification or nullify vote ends with its first nullified view.
 const (
@@ -32,6 +34,7 @@ const (
 	dataLossPrefix = 'd'
 	evidencePrefix = 'e'
 	logPrefix      = 'l'
+	markPrefix     = 'm'
 	recoveryPrefix = 'r'
 
 	// Version 2 adds terms. The records of version 1 are a subset, but its program would misread a nullify vote.
@@ -80,7 +83,7 @@ func encodeRecordKey(record Record) []byte {
 	}
 }
 
-func (s *store) writeLog(write WriteLog) error {
+func (s *store) writeLog(write WriteLog, mark continuity.Mark) error {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, record := range write.Records {
@@ -91,7 +94,7 @@ func (s *store) writeLog(write WriteLog) error {
 			return err
 		}
 	}
-	if err := batch.Set([]byte{recoveryPrefix}, protocol.MustEncodeRLP(write.HasLostVotes), nil); err != nil {
+	if err := batch.Set([]byte{markPrefix}, protocol.MustEncodeRLP(&mark), nil); err != nil {
 		return err
 	}
 	if err := batch.Set([]byte{dataLossPrefix}, protocol.MustEncodeRLP(write.HasLostData), nil); err != nil {
@@ -106,17 +109,25 @@ func (s *store) writeLog(write WriteLog) error {
 	return batch.Commit(pebble.Sync)
 }
 
-// loadLostVotes returns HasLostVotes of the last write. It writes initialValue to a new log.
-func (s *store) loadLostVotes(initialValue bool) (bool, error) {
-	stored, err := readValues[bool](s, recoveryPrefix)
-	if err != nil || len(stored) > 0 {
-		return slices.Contains(stored, true), err
+// loadMark returns the zero Mark if no write has stored one.
+func (s *store) loadMark() (continuity.Mark, error) {
+	stored, err := readValues[continuity.Mark](s, markPrefix)
+	if len(stored) == 0 {
+		return continuity.Mark{}, err
 	}
-	// Earlier releases wrote records without that key.
-	if records, err := readValues[Record](s, logPrefix); err != nil || len(records) > 0 {
+	return stored[0], err
+}
+
+// isLegacy reports whether only releases without marks have written the log, and found no loss of votes.
+func (s *store) isLegacy() (bool, error) {
+	if mark, err := s.loadMark(); err != nil || mark.WriteCount > 0 {
 		return false, err
 	}
-	return initialValue, s.writeLog(WriteLog{HasLostVotes: initialValue})
+	if hasLostVotes, err := readValues[bool](s, recoveryPrefix); err != nil || len(hasLostVotes) > 0 {
+		return slices.Equal(hasLostVotes, []bool{false}), err
+	}
+	records, err := readValues[Record](s, logPrefix)
+	return len(records) > 0, err
 }
 
 // loadLostData returns HasLostData of the last write.

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/crashtest"
 )
@@ -31,7 +32,7 @@ func TestStoreDiskFaults(t *testing.T) {
 				return err
 			}
 			for index, write := range writes {
-				if err = errors.Join(s.writeLog(write), s.writeArchive(segments[index])); err != nil {
+				if err = errors.Join(s.writeLog(write, continuity.Mark{}), s.writeArchive(segments[index])); err != nil {
 					break
 				}
 				confirm(index + 1)

@@ -21,7 +21,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/operator/setup"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/testtools/bench/supervisor"
 )
 
@@ -73,27 +72,24 @@ func (i *Injector) prepareIdentity(validator *supervisor.Validator) error {
 	if err := cmp.Or(hostErr, portErr, os.MkdirAll(directory, 0o700)); err != nil {
 		return err
 	}
-	address, genesisKeyPath := net.JoinHostPort(host, port), config.KeyFile
+	address, keyPath := net.JoinHostPort(host, port), filepath.Join(directory, filepath.Base(config.KeyFile))
 	config.Validators.PeerAddresses[validator.Index] = address
 	config.Validators.PeerAddresses = config.Validators.PeerAddresses[:i.Schedule.CountGenesisValidators()]
-	config.KeyFile = filepath.Join(directory, filepath.Base(genesisKeyPath))
-	if _, err := os.Stat(config.KeyFile); err == nil {
+	if _, err := os.Stat(keyPath); err == nil {
+		config.KeyFile = keyPath
 		return nil // The host resumes the run.
 	}
 	if validator.Index >= i.Schedule.CountGenesisValidators() {
+		config.KeyFile = keyPath
 		_, err := i.runNodeProgram(context.Background(), "init", "--dir", directory, "--name", config.Name, "--address", address,
 			"--external-network", string(i.Dataset.Config.Network), "--external-peer", config.External.Peers[0])
 		return err
 	}
-	key, err := os.ReadFile(genesisKeyPath)
-	if err != nil {
-		return err
-	}
-	keys, err := node.LoadKeyFile(genesisKeyPath)
+	keys, err := node.LoadKeyFile(config.KeyFile)
 	if err == nil {
 		_, err = setup.WriteValidatorFile(filepath.Join(directory, setup.ValidatorFileName), config.Name, address, i.Dataset.Config.Network, keys)
 	}
-	return cmp.Or(err, configfile.Write(config.KeyFile, key, 0o600))
+	return cmp.Or(err, validator.InstallKey(directory))
 }
 
 func (i *Injector) runNodeProgram(ctx context.Context, arguments ...string) ([]byte, error) {

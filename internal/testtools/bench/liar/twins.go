@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -59,7 +60,8 @@ func (t *twin) startNode(ctx context.Context, group *errgroup.Group, first node.
 	second.DataDirectory, second.DerivedDirectory = filepath.Join(directory, "data"), filepath.Join(directory, "derived")
 	second.Validators = node.PeerConfig{ListenAddress: addresses[1], PeerAddresses: slices.Repeat([]string{closedAddress}, len(first.Validators.PeerAddresses))}
 	second.RPC.ListenAddress, second.ProfileAddress = addresses[2], ""
-	if err := errors.Join(os.RemoveAll(directory), copyNodeData(first, second)); err != nil {
+	second.KeyFile = filepath.Join(directory, filepath.Base(first.KeyFile))
+	if err := errors.Join(os.RemoveAll(directory), copyNodeData(first, second), permitTwin(first, second, logger)); err != nil {
 		return errors.Join(fmt.Errorf("copy the node's data for its twin: %w", err), os.RemoveAll(directory))
 	}
 	group.Go(func() error {
@@ -78,6 +80,18 @@ func copyNodeData(source, target node.Config) error {
 		return err
 	}
 	return os.CopyFS(target.DataDirectory, os.DirFS(source.DataDirectory))
+}
+
+// permitTwin makes the copy vote although it is one. It gets its own key files, so that the first node stays the key's latest.
+func permitTwin(first, second node.Config, logger *slog.Logger) error {
+	keyPaths, err := filepath.Glob(first.KeyFile + ".[0-9]*")
+	for _, path := range append(keyPaths, first.KeyFile) {
+		err = errors.Join(err, os.Symlink(path, filepath.Join(filepath.Dir(second.KeyFile), filepath.Base(path))))
+	}
+	if err == nil {
+		_, err = node.PermitVoting(second, logger, func(protocol.Height) error { return nil })
+	}
+	return err
 }
 
 func (t *twin) buildHooks() node.Hooks {

@@ -59,6 +59,28 @@ func NewValidator(program Program, data *dataset.Dataset, directory layout.Direc
 	return v
 }
 
+// InstallKey copies the key file into directory as an unused key, and makes v use the copy. All runs of a dataset
+// share the original, and each starts a new chain. It keeps the copy of a resumed run.
+func (v *Validator) InstallKey(directory string) error {
+	sourcePath := v.Config.KeyFile
+	v.Config.KeyFile = filepath.Join(directory, filepath.Base(sourcePath))
+	if _, err := os.Stat(v.Config.KeyFile); err == nil {
+		return nil
+	}
+	keys, err := node.LoadKeyFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(sourcePath)
+	if err != nil {
+		return err
+	}
+	if err := v.Config.LocateContinuity(keys).MarkKeyUnused(); err != nil {
+		return err
+	}
+	return configfile.Write(v.Config.KeyFile, content, 0o600)
+}
+
 // upstreamCount is the number of validators that a follower follows.
 const upstreamCount = 3
 

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const votingPermissionHelp = `
+A validator that cannot prove that its consensus store is current waits for the replies of others that can.
+This command makes it vote without them. Run it as the node's user, while the node is stopped.
+The next start uses the permission up. It covers one epoch, and no copy or backup of it is valid.`
+
+func init() {
+	recoverCommand.AddCommand(
+		newVotingPermissionCommand("start-new-chain", "Let a validator without blocks vote for a new chain",
+			"Use it only if the network has no block, or to discard all of its blocks.",
+			func(height protocol.Height) error {
+				if height > 0 {
+					return fmt.Errorf("the chain of this node has %d blocks: use `pinchain recover resume-from-backup` to continue it", height)
+				}
+				return nil
+			}),
+		newVotingPermissionCommand("resume-from-backup", "Let a validator vote from a restored or moved data directory",
+			"Use it only if too few validators have a current disk. Blocks after the backup may be lost, with their receipts.",
+			func(height protocol.Height) error {
+				if height == 0 {
+					return errors.New("data_directory has no block: restore a backup first, or use `pinchain recover start-new-chain` to discard the chain")
+				}
+				return nil
+			}),
+	)
+}
+
+func newVotingPermissionCommand(name, summary, warning string, checkHeight func(protocol.Height) error) *cobra.Command {
+	var configPath string
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Long:  summary + ".\n" + warning + "\n" + votingPermissionHelp,
+		Args:  checkArguments,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := node.LoadConfig(configPath)
+			if err != nil {
+				return err
+			}
+			epoch, err := node.PermitVoting(config, config.NewLogger(command.ErrOrStderr()), checkHeight)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The validator will vote in epoch %d from %s. Start the node.\n", epoch, config.DataDirectory)
+			return err
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "node.toml", "configuration file")
+	return command
+}
