@@ -119,13 +119,13 @@ func (s snapshot) getAnchorHeights() (superfinal, anchored protocol.Height, err 
 }
 
 // classifyMissingData decides whether a read at height that lacks its state or external view is
-// retryable. An earlier block has lost its state permanently, but the node restores the view of every state that it holds.
+// retryable. An earlier block has lost its state permanently, but the node restores the view of every retained block whose state it holds.
 // The latest block lacks them only while execution is far ahead of the certificates.
 func (s snapshot) classifyMissingData(height protocol.Height, err error) error {
 	switch {
 	case height < s.latest && errors.Is(err, errkind.ErrUnavailable):
 		if _, stateErr := s.executed.GetState(height); stateErr == nil {
-			return errkind.Unavailablef("this node has not restored the external view at the pin of block %d: %w", height, err)
+			return missingViewError{fmt.Errorf("this node has not restored the external view at the pin of block %d: %w", height, err), height}
 		}
 		return expiredStateError{fmt.Errorf("this node no longer holds the external view at the pin of block %d", height), height}
 	case height == s.latest && errors.Is(err, execution.ErrStatePruned):

@@ -17,12 +17,22 @@ func convertUnavailable(err error, status pinapi.SyncStatus) *rpcError {
 		neededHeight = uint64(missing.NeededHeight)
 	} else if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
 		neededHeight = uint64(unreadable.NeededHeight)
+	} else if view, isViewMissing := errors.AsType[missingViewError](err); isViewMissing {
+		neededHeight = uint64(view.height)
 	}
 	if neededHeight >= status.FirstRetainedHeight {
 		return newError(pinapi.CodeSyncing, "node is syncing: %v (stage: %s)", err, status)
 	}
 	return newPrunedError(status)
 }
+
+// missingViewError reports that the node holds the state of the block at height, but not the external view at its pin.
+type missingViewError struct {
+	error
+	height protocol.Height
+}
+
+func (e missingViewError) Unwrap() error { return e.error }
 
 // expiredStateError reports that the node no longer holds the state or the external view of the block at height.
 type expiredStateError struct {

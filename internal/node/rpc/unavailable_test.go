@@ -35,3 +35,20 @@ func TestMissingBlocksAreRetryableOnlyIfBackfillCanAnswer(t *testing.T) {
 		require.Equal(t, !test.isPermanent, client.IsRetryable(err), name)
 	}
 }
+
+// The most recent states outlast their blocks, but not the external views at their pins.
+func TestMissingViewOfAPrunedBlockIsPermanent(t *testing.T) {
+	const firstRetainedHeight = 2
+	node := startNode(t, func(config *Config) {
+		config.GetSyncStatus = func() pinapi.SyncStatus { return pinapi.SyncStatus{FirstRetainedHeight: firstRetainedHeight} }
+	})
+	for range firstRetainedHeight + 1 {
+		node.commitBlock()
+	}
+	node.viewError.Store(errkind.Unavailablef("the spent window has expired"))
+	getOutputs := func(height uint64) error {
+		return getError(node.client.GetOutputs(t.Context(), []pinapi.Outpoint{{}}, pinapi.AtHeight(height)))
+	}
+	requireCode(t, pinapi.CodeHistoryPruned, "pruned history", getOutputs(firstRetainedHeight-1))
+	requireCode(t, pinapi.CodeSyncing, "has not restored", getOutputs(firstRetainedHeight))
+}
