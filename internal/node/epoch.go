@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -45,6 +46,7 @@ type epoch struct {
 	ordering    transactionpath.Ordering
 	engine      consensus.Engine
 	checkpoints *checkpoint.Tracker
+	prober      *readiness.Prober
 	changes     *epochs.Service
 	syncer      *statesync.Syncer
 	anchors     *anchoring.Service
@@ -64,7 +66,7 @@ func (v *validator) enterLatestEpoch() error {
 		return fmt.Errorf("epoch %d activated rules version %d at height %d, but this binary implements 1..%d: install a release that has it, and restart the node",
 			e.network.Epoch(), e.network.GetRulesVersion(), e.network.GetFirstHeight(), protocol.GetMaxRulesVersion())
 	}
-	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireTransactionPath, v.wireCheckpoints, v.wireAnchoring, v.wireOrdering} {
+	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireTransactionPath, v.wireCheckpoints, v.wireProber, v.wireAnchoring, v.wireOrdering} {
 		if err := step(e); err != nil {
 			return err
 		}
@@ -132,8 +134,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	config := checkpoint.Config{
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
-		GetFinalized: v.payloads.Last().Load, Now: v.config.readClock, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
-		FetchCurrentHeight:   func(ctx context.Context) (protocol.Height, error) { return e.changes.FetchCurrentHeight(ctx) },
+		GetFinalized: v.payloads.Last().Load, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		ObserveNetworkHeight: v.path.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
 		FetchAncestorHash: func(ctx context.Context, height protocol.Height) (common.Hash, error) {
 			return e.syncer.FetchAncestorHash(ctx, height)
@@ -164,6 +165,15 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		RetainedBlocks: v.config.Sync.RetainedBlocks,
 		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.ReportHistory().FormatRanges() },
 	}, previousChanges)
+	return nil
+}
+
+func (v *validator) wireProber(e *epoch) error {
+	e.prober = readiness.NewProber(readiness.ProberConfig{
+		Network: e.network, Self: e.self, Identity: e.keys.Identity, Mesh: e.mesh, Monitor: v.readiness,
+		GetTopology: e.collectors.GetTopology, GetFinalized: v.payloads.Last().Load,
+		WatchVotedHeight: func() (consensus.VotedHeight, <-chan struct{}) { return e.engine.WatchVotedHeight() },
+	})
 	return nil
 }
 
@@ -219,6 +229,7 @@ func (v *validator) listEpochServices(e *epoch) serviceTable {
 		},
 		"execution":  e.syncer.Run,
 		"checkpoint": e.checkpoints.Run,
+		"readiness":  e.prober.Run,
 	}
 	if v.hooks.RunService != nil {
 		services["hook"] = func(ctx context.Context) error { return v.hooks.RunService(ctx, v.getParts(e)) }

@@ -6,52 +6,55 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-func TestFollowerIsCurrentAtAnyTimestampThatVotersAccept(t *testing.T) {
-	_, _, validators := startValidators(t)
-	v := validators[0]
-	v.executed.Store(1)
-	v.elapsed.Store(maxBlockAge)
-	payload := &protocol.Payload{PayloadHeader: protocol.PayloadHeader{RulesVersion: protocol.RulesVersion, Timestamp: protocol.Timestamp(blockTime.UnixMilli())}}
-	voteErr := ordering.CheckClock(payload.Timestamp-1, payload, protocol.Timestamp(v.getTime().UnixMilli()))
-
-	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
-	vote, err := v.signBlock(1)
-	require.NoError(t, err)
-	require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, v.getTime()))
-	require.True(t, voteErr != nil || v.CheckCurrent() == nil, "voters accept a timestamp that is %s old, but the follower refuses requests", v.elapsed.Load())
+// staleUpstream serves one certificate, and calls stop at the next request.
+type staleUpstream struct {
+	reply []byte
+	stop  func()
 }
 
-func TestFollowerWithAFastClockAnswersForAMinuteAfterEachConfirmation(t *testing.T) {
-	_, _, validators := startValidators(t)
+func (*staleUpstream) ListConnectedPeers() []quorum.ValidatorIndex { return []quorum.ValidatorIndex{0} }
+
+func (*staleUpstream) IsReceivingResponse(quorum.ValidatorIndex) bool { return false }
+
+func (u *staleUpstream) Request(context.Context, quorum.ValidatorIndex, []byte) (reply []byte, err error) {
+	if reply, u.reply = u.reply, nil; reply == nil {
+		u.stop()
+	}
+	return reply, nil
+}
+
+func TestNewFollowerKeepsItsCertifiedHeightAndStopsLagging(t *testing.T) {
+	_, cluster, validators := startValidators(t)
+	cluster.Start()
 	v := validators[0]
-	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
-	acceptNextBlock := func(elapsed time.Duration) error {
-		v.elapsed.Store(elapsed)
-		v.executed.Store(v.executed.Load() + 1)
-		vote, err := v.signBlock(v.executed.Load())
-		require.NoError(t, err)
-		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, v.getTime()))
-		return v.CheckCurrent()
+	executeOnAll(t, validators, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	upstream := &staleUpstream{protocol.MustEncodeRLP(new(v.Certified().Load())), cancel}
+	executeOnAll(t, validators, 2)
+
+	follower := &Tracker{config: v.config, certifiedState: v.certifiedState, latestFetcher: peerfetch.New(upstream, upstream)}
+	monitor := readiness.NewMonitor(readiness.Config{BlockInterval: time.Second, GetFinalizedHeight: v.executed.Load, GetExecutedHeight: v.executed.Load, Now: v.getTime})
+	follower.config.Readiness = monitor
+	monitor.RecordReport(readiness.Report{RequestedAt: blockTime, ReceivedAt: blockTime})
+	for height := range protocol.Height(20) {
+		v.elapsed.Store(time.Duration(height) * 200 * time.Millisecond)
+		monitor.RecordProgress(height)
 	}
-	confirmHeight := func(height protocol.Height) error {
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel() // confirmHeight does not wait for a later block.
-		follower.config.FetchCurrentHeight = func(context.Context) (protocol.Height, error) { return height, nil }
-		return follower.confirmHeight(ctx)
-	}
-	require.Error(t, acceptNextBlock(time.Hour))
-	require.Error(t, confirmHeight(100))
-	require.Error(t, acceptNextBlock(time.Hour))
-	require.NoError(t, confirmHeight(2))
-	require.NoError(t, acceptNextBlock(time.Hour+maxBlockAge/2))
-	require.Error(t, acceptNextBlock(time.Hour+maxBlockAge))
+	require.True(t, monitor.IsLagging())
+
+	require.NoError(t, follower.followCertificates(ctx))
+	assert.EqualValues(t, 2, follower.Certified().Load().Height)
+	assert.False(t, monitor.IsLagging())
 }
 
 func TestFollowerLeaseCoversTheBlockIntervalOfTheValidators(t *testing.T) {
@@ -72,7 +75,8 @@ func TestFollowerLeaseCoversTheBlockIntervalOfTheValidators(t *testing.T) {
 		hash, err := follower.getBlockHash(height)
 		require.NoError(t, err)
 		checkpoint := protocol.Checkpoint{Height: height, BlockHash: hash}
-		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: checkpoint}, v.getTime()))
+		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: checkpoint}))
+		v.RecordReport(readiness.Report{Height: height, RequestedAt: v.getTime(), ReceivedAt: v.getTime()})
 	}
 	acceptBlock(slowHeight)
 	v.elapsed.Store(2 * interval)

@@ -90,7 +90,7 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
 			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
-			Now: v.getTime, GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load, FindRecordedBlock: v.findRecordedBlock,
+			GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load, FindRecordedBlock: v.findRecordedBlock,
 		})
 		require.NoError(t, err)
 		running.Go(func() { v.runResult <- v.Run(t.Context()) })
@@ -126,79 +126,11 @@ func executeOnAll(t *testing.T, validators []*validator, height protocol.Height)
 	}
 }
 
-func TestBufferedVotesAndRepliesDoNotRenewTheLeaseOfAPausedValidator(t *testing.T) {
-	fixture, _, validators := startValidators(t)
-	paused := validators[0]
-	deliverBlock := func(height protocol.Height, probeID uint64) {
-		paused.executed.Store(height)
-		for _, peer := range validators[1:] {
-			vote, err := peer.signBlock(height)
-			require.NoError(t, err)
-			paused.receiveMessage(peer.config.Signer.Index(), protocol.MustEncodeRLP(&Message{Vote: &vote}))
-			paused.prober.receiveMessage(peer.config.Signer.Index(), protocol.MustEncodeRLP(&probeMessage{probeID, true, height}))
-		}
-		waitForHeight(t, paused.QuorumCertified(), height)
-	}
-	deliverBlock(1, paused.prober.openProbe(0))
-	require.NoError(t, paused.CheckCurrent())
-
-	earlierID := paused.prober.openProbe(1)
-	paused.elapsed.Store(10 * time.Second)
-	deliverBlock(2, earlierID)
-	require.Equal(t, pinapi.StateSyncing, paused.GetState())
-
-	laterID := paused.prober.openProbe(2)
-	for range fixture.Signers {
-		paused.prober.recordReply(1, laterID, 0)
-	}
-	paused.prober.recordReply(2, laterID, 100)
-	require.Equal(t, pinapi.StateSyncing, paused.GetState(), "one Byzantine validator understates the height")
-	deliverBlock(100, laterID)
-	require.NoError(t, paused.CheckCurrent())
-}
-
-func TestFalseProbeReplyNeitherWithholdsTheLeaseNorRaisesTheNetworkHeight(t *testing.T) {
+func TestCertificatesAloneGrantNoLease(t *testing.T) {
 	_, cluster, validators := startValidators(t)
-	for index := range 3 {
-		cluster.StartMesh(index)
-	}
-	executeOnAll(t, validators[:3], 1)
-	v := validators[0]
-	v.elapsed.Store(readiness.MinLeaseDuration)
-	id := v.prober.openProbe(1)
-	v.prober.recordReply(3, id, math.MaxUint64)
-	v.prober.recordReply(1, id, 2)
-	v.prober.recordReply(2, id, 2)
-	executeOnAll(t, validators[:3], 2)
-	require.NoError(t, v.CheckCurrent())
-	require.Equal(t, readiness.Heights{Finalized: 2, Executed: 2, Certified: 2, Network: 2, Quorum: 2}, v.GetHeights())
-}
-
-func TestValidatorWithASkewedClockBecomesCurrentByItsOwnProbes(t *testing.T) {
-	_, cluster, validators := startValidators(t)
-	validators[0].elapsed.Store(10 * time.Minute)
 	cluster.Start()
 	executeOnAll(t, validators, 1)
-	require.Eventually(t, func() bool { return validators[0].CheckCurrent() == nil }, time.Minute, time.Millisecond)
-}
-
-func TestFollowerLeaseCountsFromTheRequest(t *testing.T) {
-	_, _, validators := startValidators(t)
-	v := validators[0]
-	// Without its Run loop, the tracker acts as that of a follower.
-	follower := &Tracker{config: v.config, certifiedState: &certifiedState{store: v.store}}
-	acceptBlock := func(height protocol.Height, requestedAfter, receivedAfter time.Duration) error {
-		v.executed.Store(height)
-		v.elapsed.Store(receivedAfter)
-		vote, err := v.signBlock(height)
-		require.NoError(t, err)
-		require.NoError(t, follower.acceptLatestCertificate(t.Context(), protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint}, blockTime.Add(requestedAfter)))
-		return v.CheckCurrent()
-	}
-	require.NoError(t, acceptBlock(1, 0, 0))
-	require.ErrorIs(t, acceptBlock(2, 0, 10*time.Second), errkind.ErrUnavailable, "the reply waited in a buffer")
-	require.NoError(t, acceptBlock(100, 10*time.Second, 10*time.Second))
-	require.ErrorIs(t, acceptBlock(101, maxBlockAge, maxBlockAge), errkind.ErrUnavailable, "new certificate for an old block")
+	require.Equal(t, pinapi.StateSyncing, validators[0].GetState())
 }
 
 func TestEveryRetainedSpanGetsACertificate(t *testing.T) {

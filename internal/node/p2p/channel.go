@@ -41,8 +41,7 @@ const (
 	ChannelPinReport             ChannelID = 22
 	ChannelAnchorReport          ChannelID = 23
 	ChannelLateTransactions      ChannelID = 24
-	ChannelReadProbe             ChannelID = 28
-	ChannelConfirmedCertificate  ChannelID = 29
+	ChannelHeightProof           ChannelID = 29
 	ChannelNetworkChange         ChannelID = 40
 	ChannelEpochEnd              ChannelID = 41
 )

@@ -26,9 +26,6 @@ const (
 	maxFailureBytes = 256
 )
 
-// ErrUnknownService reports a peer that does not offer a service to this node. Its text is part of the wire format.
-var ErrUnknownService = errors.New("unknown service")
-
 // ServiceConfig describes one kind of request and reply, carried in the bulk lane.
 // All validators use the same values.
 type ServiceConfig struct {
@@ -82,8 +79,6 @@ func (s *Service) Request(ctx context.Context, to quorum.ValidatorIndex, request
 		return nil, errkind.Unavailablef("request to validator %d: %w", to, err)
 	case response.kind == frameBusy:
 		return nil, errkind.Unavailablef("validator %d is busy", to)
-	case response.kind == frameFailure && string(response.body) == ErrUnknownService.Error():
-		return nil, errkind.Unavailablef("validator %d refused the request: %w", to, ErrUnknownService)
 	case response.kind == frameFailure:
 		return nil, errkind.Unavailablef("validator %d refused the request: %q", to, response.body)
 	}
@@ -162,7 +157,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
 	if service == nil || l.lane != laneBulk || !l.permitsPeer(service.config.IsOpenToFollowers, service.config.IsServedByFollowers) {
-		l.sendResponse(header, frameFailure, []byte(ErrUnknownService.Error()))
+		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}
 	request, err := header.readBody(l.stream, service.config.MaxRequestBytes)

@@ -6,25 +6,37 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// maxRoundDelay bounds the time for which an unconfirmed round delays the next one.
-const maxRoundDelay = 50 * time.Millisecond
+const (
+	// ConfirmationTimeout is how long a node keeps a Confirmation whose height it has not certified.
+	ConfirmationTimeout = 2 * MinLeaseDuration
+	// maxRoundDelay bounds the time for which an unconfirmed round delays the next one.
+	maxRoundDelay = 50 * time.Millisecond
+)
+
+// Confirmation states that after RequestedAt, q validators of one epoch had not voted to finalize a block above Height.
+// Every finalization has the vote of an honest one of them, so that epoch had no final block above Height.
+type Confirmation struct {
+	Height      protocol.Height
+	RequestedAt time.Time
+	// IsEpochOpenAt is called with Height once that is certified. If the epoch has no later block, the
+	// next epoch may have had some, and the Confirmation is void.
+	IsEpochOpenAt func(protocol.Height) bool
+}
 
 // confirmations is the state of WaitForConfirmation. Its times only order local events, so a clock that stops does not affect it.
 // Writers hold Monitor.mutex.
 type confirmations struct {
-	// confirmedTime is the latest request time of a report whose height the node has certified.
+	// confirmedTime is the latest RequestedAt of a Confirmation whose height the node has certified.
 	confirmedTime watch.Value[time.Time]
 	// demandTime is the latest arrivalTime for which a call has waited.
 	demandTime  watch.Value[time.Time]
 	waiterCount atomic.Int64
-	// unreached holds the unexpired reports above the certified height.
-	unreached []Report
+	// unreached holds the unexpired ones above the certified height.
+	unreached []Confirmation
 }
 
 type statusReadKey struct{}
@@ -35,8 +47,8 @@ func MarkStatusRead(ctx context.Context) context.Context {
 	return context.WithValue(ctx, statusReadKey{}, true)
 }
 
-// WaitForConfirmation returns nil once the node has certified the heights that a quorum of validators showed after
-// arrivalTime, which is a time of Config.Now.
+// WaitForConfirmation returns nil once the node has certified every block that was final at arrivalTime,
+// which is a time of Config.Now.
 func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error {
 	state := &m.confirmations
 	if state.confirmedTime.Load().After(arrivalTime) || ctx.Value(statusReadKey{}) != nil {
@@ -51,43 +63,50 @@ func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time
 	return err
 }
 
-// IsConfirmationAwaited reports whether a call of WaitForConfirmation is blocked.
-func (m *Monitor) IsConfirmationAwaited() bool { return m.confirmations.waiterCount.Load() > 0 }
+// isConfirmationAwaited reports whether a call of WaitForConfirmation is blocked.
+func (m *Monitor) isConfirmationAwaited() bool { return m.confirmations.waiterCount.Load() > 0 }
 
-// ScheduleRounds calls startRound, within the rate of limiter, whenever WaitForConfirmation needs a later round than
-// the last one, until ctx ends. startRound requests a height for RecordConfirmation. If it returns false, the round is repeated.
-func (m *Monitor) ScheduleRounds(ctx context.Context, limiter *rate.Limiter, startRound func() bool) {
+// scheduleRounds calls startRound whenever WaitForConfirmation needs a later round than the last one, until ctx ends
+// or startRound fails. startRound returns the RequestedAt of the Confirmation that it requests.
+func (m *Monitor) scheduleRounds(ctx context.Context, startRound func(context.Context) (time.Time, error)) {
 	var lastStart time.Time
-	needsRound := func(demandTime time.Time) bool { return m.IsConfirmationAwaited() && !lastStart.After(demandTime) }
+	needsRound := func(demandTime time.Time) bool { return m.isConfirmationAwaited() && !lastStart.After(demandTime) }
 	for {
-		if _, err := m.confirmations.demandTime.WaitUntil(ctx, needsRound); err != nil || limiter.Wait(ctx) != nil {
+		_, err := m.confirmations.demandTime.WaitUntil(ctx, needsRound)
+		if err == nil {
+			lastStart, err = startRound(ctx)
+		}
+		if err != nil {
 			return
 		}
-		if startTime := m.config.Now(); startRound() {
-			lastStart = startTime
-			// The requests that arrive meanwhile share the next round.
-			roundCtx, cancel := context.WithTimeout(ctx, maxRoundDelay)
-			_, _ = m.confirmations.confirmedTime.WaitUntil(roundCtx, func(confirmedTime time.Time) bool { return !confirmedTime.Before(startTime) })
-			cancel()
-		}
+		// The requests that arrive meanwhile share the next round.
+		roundCtx, cancel := context.WithTimeout(ctx, maxRoundDelay)
+		_, _ = m.confirmations.confirmedTime.WaitUntil(roundCtx, func(confirmedTime time.Time) bool { return !confirmedTime.Before(lastStart) })
+		cancel()
 	}
 }
 
-// RecordConfirmation takes a height that covers the blocks that a quorum of validators showed at some time after requestedAt.
+// RecordConfirmation confirms the requests from before confirmation.RequestedAt once the node has certified its height.
 // It does not renew the lease.
-func (m *Monitor) RecordConfirmation(height protocol.Height, requestedAt time.Time) {
+func (m *Monitor) RecordConfirmation(confirmation Confirmation) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.confirmations.unreached = append(m.confirmations.unreached, Report{Height: height, RequestedAt: requestedAt})
-	m.confirmReports(m.config.Now())
+	m.confirmations.unreached = append(m.confirmations.unreached, confirmation)
+	m.applyConfirmations(m.config.Now())
 }
 
-func (m *Monitor) confirmReports(now time.Time) {
+func (m *Monitor) applyConfirmations(now time.Time) {
 	state := &m.confirmations
-	state.unreached = slices.DeleteFunc(state.unreached, func(pending Report) bool {
-		if pending.Height <= m.certifiedHeight && pending.RequestedAt.After(state.confirmedTime.Load()) {
+	state.unreached = slices.DeleteFunc(state.unreached, func(pending Confirmation) bool {
+		if !pending.RequestedAt.After(state.confirmedTime.Load()) {
+			return true
+		}
+		if pending.Height > m.certifiedHeight {
+			return now.Sub(pending.RequestedAt) >= ConfirmationTimeout
+		}
+		if pending.IsEpochOpenAt(pending.Height) {
 			state.confirmedTime.Store(pending.RequestedAt)
 		}
-		return !pending.RequestedAt.After(state.confirmedTime.Load()) || m.isExpired(pending.RequestedAt, now)
+		return true
 	})
 }

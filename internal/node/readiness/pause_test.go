@@ -9,8 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+func (n *testNode) confirmHeight(height protocol.Height, requestedAt time.Time) {
+	n.RecordConfirmation(Confirmation{Height: height, RequestedAt: requestedAt, IsEpochOpenAt: func(protocol.Height) bool { return true }})
+}
 
 func TestLeaseEndsInAPause(t *testing.T) {
 	n := newTestNode(t, 100*time.Millisecond, 0)
@@ -25,12 +30,12 @@ func TestRequestAfterAPauseWithStoppedClocksNeedsALaterRound(t *testing.T) {
 	n := newTestNode(t, 100*time.Millisecond, 0)
 	n.reachNetworkAt(1)
 	arrivalTime := n.now
-	n.RecordConfirmation(1, arrivalTime)
+	n.confirmHeight(1, arrivalTime)
 	require.NoError(t, n.CheckCurrent())
 	require.Error(t, n.WaitForConfirmation(ctx, arrivalTime), "a round from before the pause")
 
 	n.advanceClock(time.Nanosecond)
-	n.RecordConfirmation(200, n.now)
+	n.confirmHeight(200, n.now)
 	n.certifyBlock(199)
 	require.Error(t, n.WaitForConfirmation(ctx, arrivalTime), "a height below that of the quorum")
 	n.certifyBlock(200)
@@ -43,13 +48,11 @@ func TestRoundsStartOnDemandAndAreShared(t *testing.T) {
 		n := newTestNode(t, 100*time.Millisecond, 0)
 		n.config.Now = time.Now
 		var roundCount atomic.Int64
-		go n.ScheduleRounds(t.Context(), rate.NewLimiter(rate.Inf, 0), func() bool {
-			if roundCount.Add(1) == 1 {
-				return false
-			}
+		go n.scheduleRounds(t.Context(), func(context.Context) (time.Time, error) {
+			roundCount.Add(1)
 			requestedAt := time.Now()
-			time.AfterFunc(roundTrip, func() { n.RecordConfirmation(0, requestedAt) })
-			return true
+			time.AfterFunc(roundTrip, func() { n.confirmHeight(0, requestedAt) })
+			return requestedAt, nil
 		})
 		confirmRequest := func(timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout+time.Millisecond)
@@ -59,7 +62,7 @@ func TestRoundsStartOnDemandAndAreShared(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, confirmRequest(roundTrip))
 		time.Sleep(time.Second)
-		require.EqualValues(t, 2, roundCount.Load(), "one failed round and its repetition")
+		require.EqualValues(t, 1, roundCount.Load())
 
 		var requests errgroup.Group
 		for range 1000 {
@@ -67,6 +70,6 @@ func TestRoundsStartOnDemandAndAreShared(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.NoError(t, requests.Wait())
-		require.LessOrEqual(t, roundCount.Load()-2, int64(time.Second/maxRoundDelay)+1)
+		require.LessOrEqual(t, roundCount.Load()-1, int64(time.Second/maxRoundDelay)+1)
 	})
 }

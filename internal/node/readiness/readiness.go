@@ -1,11 +1,12 @@
 // Package readiness publishes a node's heights, and the one state that says how far it is behind.
 //
 // A certificate does not show when it was made: after a pause or a partition, old ones arrive from
-// buffers. So a node answers only under a lease. It gets one by requesting the certified height of
-// its peers and reaching that height, and the lease counts from the time of the request.
-// A lease cannot detect a pause in which the clocks stop, so an answer that depends on the latest
-// block also needs a confirmation: the same evidence, requested after the client's request arrived.
-// No rule compares the clocks of two machines, and every threshold is a duration.
+// buffers. So a node asks a quorum of validators for their heights, in rounds, and derives two things:
+//   - A lease, without which it answers nothing. It counts from the start of a round whose shown heights the node has reached.
+//   - A confirmation, which an answer needs if a later block can change it. It is a round that started after the
+//     client's request arrived, and whose voted heights the node has reached. It depends on no duration.
+//
+// No rule compares the clocks of two machines. docs/protocol.md has the proof that a confirmed read covers every receipt.
 package readiness
 
 import (
@@ -51,15 +52,13 @@ type Config struct {
 	CheckEpochEnd func() error
 }
 
-// Report is the certified height of a node's peers at some time between RequestedAt and ReceivedAt.
+// Report covers the heights that a quorum showed at some time between RequestedAt and ReceivedAt.
 type Report struct {
 	Height                  protocol.Height
 	RequestedAt, ReceivedAt time.Time
-	// BlockInterval is the one that a follower measured below Height. It is 0 on a validator, whose Config has the network's.
-	BlockInterval time.Duration
 }
 
-// Monitor is safe for concurrent use. Only the checkpoint tracker and the consensus engine call its Record methods.
+// Monitor is safe for concurrent use. Only the Prober, the checkpoint tracker and the consensus engine call its Record methods.
 type Monitor struct {
 	config Config
 	// startHeight is the finalized height at the start. The node may have shown every block up to it
@@ -67,8 +66,9 @@ type Monitor struct {
 	startHeight   protocol.Height
 	isLagging     atomic.Bool
 	confirmations confirmations
-	// reportedInterval is the latest Report.BlockInterval, in nanoseconds.
-	reportedInterval atomic.Int64
+	// measuredInterval is that of RecordBlockInterval, in nanoseconds.
+	measuredInterval atomic.Int64
+	probedHeight     atomic.Uint64
 
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
@@ -178,31 +178,38 @@ func (m *Monitor) CheckCurrent() error {
 // IsLagging reports whether the node persistently executes blocks after a quorum of validators.
 func (m *Monitor) IsLagging() bool { return m.isLagging.Load() }
 
-// IsLeaseExpiring reports whether less than half of the lease remains.
-func (m *Monitor) IsLeaseExpiring() bool {
+// isLeaseExpiring reports whether less than half of the lease remains.
+func (m *Monitor) isLeaseExpiring() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.config.Now().Sub(m.leaseStart) > m.GetLeaseDuration()/2
+	return m.config.Now().Sub(m.leaseStart) > m.getLeaseDuration()/2
 }
 
-// GetLeaseDuration returns the validity of a lease and of a certificate.
-func (m *Monitor) GetLeaseDuration() time.Duration {
-	return max(MinLeaseDuration, leaseBlockIntervals*max(m.config.BlockInterval, time.Duration(m.reportedInterval.Load())))
+// getLeaseDuration returns the validity of a lease and of a certificate.
+func (m *Monitor) getLeaseDuration() time.Duration {
+	return max(MinLeaseDuration, leaseBlockIntervals*max(m.config.BlockInterval, time.Duration(m.measuredInterval.Load())))
 }
 
 // isExpired also checks the wall clock, because the monotonic one stops while a machine is suspended.
 func (m *Monitor) isExpired(start, now time.Time) bool {
-	return max(now.Sub(start), now.Round(0).Sub(start)) >= m.GetLeaseDuration()
+	return max(now.Sub(start), now.Round(0).Sub(start)) >= m.getLeaseDuration()
 }
 
 // RecordReport renews the lease once the node has certified the height of report.
 func (m *Monitor) RecordReport(report Report) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.reportedInterval.Store(int64(report.BlockInterval))
 	m.unreached = append(m.unreached, report)
 	m.renewLease(m.config.Now())
 }
+
+// RecordBlockInterval takes the validators' interval as a follower measures it. A validator's Config has the network's.
+func (m *Monitor) RecordBlockInterval(interval time.Duration) {
+	m.measuredInterval.Store(int64(interval))
+}
+
+// GetProbedHeight returns a height that f+1 validators have shown according to one round, or 0. It may fall.
+func (m *Monitor) GetProbedHeight() protocol.Height { return protocol.Height(m.probedHeight.Load()) }
 
 // RecordCertified takes a new certified height, which readers must already see.
 func (m *Monitor) RecordCertified(height protocol.Height) {
@@ -210,7 +217,7 @@ func (m *Monitor) RecordCertified(height protocol.Height) {
 	defer m.mutex.Unlock()
 	m.certifiedHeight, m.certifiedAt = height, m.config.Now()
 	m.renewLease(m.certifiedAt)
-	m.confirmReports(m.certifiedAt)
+	m.applyConfirmations(m.certifiedAt)
 }
 
 func (m *Monitor) renewLease(now time.Time) {

@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -46,7 +47,7 @@ func TestUnconfirmedNodeAnswersOnlyImmutableReads(t *testing.T) {
 	}
 	sender := certified.Senders[0]
 	latestReads := map[string][]any{
-		"eth_blockNumber": nil, "eth_gasPrice": nil, "eth_maxPriorityFeePerGas": nil, "eth_newBlockFilter": nil, "pin_getPin": nil,
+		"eth_blockNumber": nil, "eth_call": {jsonObject{"to": sender}}, "eth_newBlockFilter": nil, "pin_getPin": nil,
 		"eth_getBalance": {sender}, "eth_getTransactionCount": {sender, "pending"}, "eth_getBlockByNumber": {"superfinal", false},
 		"eth_getLogs": {jsonObject{"fromBlock": "0x0"}}, "pin_getFinality": {certified.Hash()}, "pin_getReorgs": {0, 1},
 		"debug_traceTransaction": {uncertified.Transactions()[0].Hash()},
@@ -57,6 +58,36 @@ func TestUnconfirmedNodeAnswersOnlyImmutableReads(t *testing.T) {
 			require.True(t, client.IsSyncing(err), "%s returned %v and error %v", method, result, err)
 		}
 	}
+}
+
+func TestAdviceNeedsOnlyTheLease(t *testing.T) {
+	node := startNode(t)
+	sender := node.commitBlock(node.signTransfer(0)).Senders[0]
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { return context.DeadlineExceeded })
+	for method, parameters := range map[string][]any{
+		"eth_gasPrice": nil, "eth_maxPriorityFeePerGas": nil, "eth_feeHistory": {1, "latest", []int{50}},
+		"eth_estimateGas": {jsonObject{"from": sender, "to": sender}},
+	} {
+		node.currentError.Store(nil)
+		require.NotNil(t, mustSucceed(node.callMethod(method, parameters...))(t), method)
+		node.currentError.Store(errkind.Unavailablef("the lease has ended"))
+		_, err := node.callMethod(method, parameters...)
+		require.True(t, client.IsSyncing(err), "%s: %v", method, err)
+	}
+}
+
+func TestEstimateFailsOnlyOnAConfirmedState(t *testing.T) {
+	node := startNode(t)
+	user := common.Address{7}
+	estimateGas := func() error {
+		return getError(node.callMethod("eth_estimateGas", jsonObject{"from": user, "to": common.Address{1}, "value": "0x1"}))
+	}
+	requireCode(t, codeRefused, "insufficient funds", estimateGas())
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { return context.DeadlineExceeded })
+	require.True(t, client.IsSyncing(estimateGas()))
+	funding := node.executeBlock(node.signPayment(node.Accounts[0], user, 1, 1))
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { node.certifyBlock(funding); return nil })
+	require.NoError(t, estimateGas())
 }
 
 func TestReadSeesTheBlocksThatItsConfirmationAwaited(t *testing.T) {
@@ -85,7 +116,7 @@ func TestReadWaitsForAConfirmationOverALinkThatKeepsTheLease(t *testing.T) {
 
 // By the follower's clock, the old block of its lagging upstream is later than every request.
 func TestFollowerWithASlowClockAnswersOnlyAtAConfirmedHeight(t *testing.T) {
-	node, now := startNodeWithClock(t, -maxBlockTimeLead/2)
+	node, now := startNodeWithClock(t, -time.Second/2)
 	getHeight := func() protocol.Height { return 0 }
 	monitor := readiness.NewMonitor(readiness.Config{GetFinalizedHeight: getHeight, GetExecutedHeight: getHeight, Now: func() time.Time { return now }})
 	node.waitForConfirmation.Store(func(ctx context.Context, arrivalTime time.Time) error {
@@ -95,7 +126,7 @@ func TestFollowerWithASlowClockAnswersOnlyAtAConfirmedHeight(t *testing.T) {
 	})
 	unfunded := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
 
-	monitor.RecordConfirmation(1, now.Add(time.Millisecond))
+	monitor.RecordConfirmation(readiness.Confirmation{Height: 1, RequestedAt: now.Add(time.Millisecond), IsEpochOpenAt: func(protocol.Height) bool { return true }})
 	for _, err := range []error{getError(node.callMethod("eth_blockNumber")), node.client.SendTransaction(t.Context(), unfunded)} {
 		require.True(t, client.IsSyncing(err), "%v", err)
 	}

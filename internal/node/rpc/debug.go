@@ -61,7 +61,7 @@ func (api debugAPI) TraceCall(ctx context.Context, arguments callArguments, id *
 			return state.TraceCall(ctx, call, hooks)
 		})
 	}
-	return serveSimulation(ctx, api.server, arguments, id, config.StateOverrides, traceCall, func(trace json.RawMessage) any { return trace })
+	return api.server.serveState(ctx, id, bindSimulation(api.server, arguments, config.StateOverrides, traceCall, func(trace json.RawMessage) any { return trace }))
 }
 
 // runTracer stops execute once the trace exceeds the limit of a result or the memory budget.

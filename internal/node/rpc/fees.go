@@ -17,8 +17,8 @@ import (
 
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas. Like a send, it does not wait for a worker.
 func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, error) {
-	return api.server.admitRequest(ctx, func(ctx context.Context) (any, error) {
-		if err := api.server.confirmLatest(ctx); err != nil {
+	return api.server.admitRequest(ctx, func(context.Context) (any, error) {
+		if err := api.server.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err
 		}
 		tip, _ := api.server.suggestTip(api.server.takeSnapshot())
@@ -29,7 +29,7 @@ func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, er
 // GasPrice implements eth_gasPrice: twice the latest base fee, plus the suggested tip. Clients estimate gas
 // with it at the latest block, and several blocks may raise the base fee before the transaction's own.
 func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) {
+	return api.server.serveAdvice(ctx, pinapi.AtLatest(), func(_ context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(pinapi.AtLatest())
 		if err != nil {
 			return nil, err
@@ -53,7 +53,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 	if err := validatePercentiles(getOrZero(percentiles)); err != nil {
 		return nil, err
 	}
-	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return api.server.serveAdvice(ctx, newestID, func(ctx context.Context, chain snapshot) (any, error) {
 		newest, err := chain.getHeader(newestID)
 		if err != nil {
 			return nil, requireBlock(newestID, err)

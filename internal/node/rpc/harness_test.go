@@ -63,11 +63,8 @@ type testNode struct {
 	currentError, certificateError, viewError watch.Value[error]
 	// waitForConfirmation, if set, implements WaitForConfirmation.
 	waitForConfirmation watch.Value[func(context.Context, time.Time) error]
-	leaseDuration       watch.Value[time.Duration]
 	payloadReadDelay    watch.Value[time.Duration]
 }
-
-func (n *testNode) GetLeaseDuration() time.Duration { return n.leaseDuration.Load() }
 
 func (n *testNode) WaitForConfirmation(ctx context.Context, minStart time.Time) error {
 	if wait := n.waitForConfirmation.Load(); wait != nil {

@@ -22,9 +22,8 @@ const (
 	// readTimeout bounds the running time of a read. execution.MaxCallGas bounds a call's gas.
 	readTimeout = 5 * time.Second
 	// confirmationTimeout bounds the wait of a read for Checkpoints.WaitForConfirmation. The wait also ends within
-	// leaseCheckInterval once the node is not current. A follower needs two round trips for each lease and up to
-	// four for a confirmation, so the timeout covers every link on which it stays current.
-	confirmationTimeout = 2 * readiness.MinLeaseDuration
+	// leaseCheckInterval once the node is not current.
+	confirmationTimeout = readiness.ConfirmationTimeout
 	leaseCheckInterval  = 250 * time.Millisecond
 	// defaultReceiptTimeout and maxReceiptTimeout bound the wait of a synchronous send.
 	defaultReceiptTimeout = 20 * time.Second
@@ -61,7 +60,7 @@ const (
 
 // maxConfirmationWaiters bounds the reads that wake at each confirmation and leaseCheckInterval, and then lock
 // a mutex that consensus needs. The others wait in a queue, and are usually confirmed when they leave it.
-// It separately bounds the refused sends, which wake at each confirmation or block.
+// It separately bounds the refused sends, which wake at each confirmation.
 const maxConfirmationWaiters = 512
 
 // statusCost is an upper estimate of the CPU time of a status method; see BenchmarkStatusMethods.

@@ -22,9 +22,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// A block that is over maxBlockTimeLead ahead of the local clock shows that the two clocks cannot be compared.
-const maxBlockTimeLead = time.Second
-
 // stateDependentRefusals lists the errors of the mempool that a later block can make false.
 var stateDependentRefusals = []error{
 	core.ErrInsufficientFunds, core.ErrFeeCapTooLow, core.ErrNonceTooLow, txpool.ErrReplaceUnderpriced, txpool.ErrGasLimit, gaps.ErrMissing,
@@ -42,7 +39,7 @@ type acceptedSend struct {
 	priorHeight protocol.Height
 }
 
-// submitTransaction refuses raw only on a state that has the blocks from before the arrival of the request.
+// submitTransaction refuses raw only on a state that has every block that was final at the arrival of the request.
 // A lease alone allows the state to be seconds older.
 func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time.Duration) (*acceptedSend, error) {
 	accepted, err := s.submitOnce(ctx, raw)
@@ -81,26 +78,12 @@ func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration)
 	arrivalTime := s.getArrivalTime(ctx)
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	// Every wait counts from arrivalTime, so the time in this FIFO queue does not add to it.
+	// The confirmation counts from arrivalTime, so the time in this FIFO queue does not add to it.
 	if err := s.refusalWaiters.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.refusalWaiters.Release(1)
-	if err := s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime); err != nil {
-		return err
-	}
-	// The confirming quorum may be behind the other validators, by less than a lease. A later timestamp excludes that.
-	leaseDuration := s.config.Checkpoints.GetLeaseDuration()
-	clockCtx, cancelClockWait := context.WithTimeout(ctx, leaseDuration-time.Since(jsonrpc.GetArrivalTime(ctx)))
-	defer cancelClockWait()
-	if _, err := s.config.Chain.Head().WaitUntil(clockCtx, func(head *execution.Block) bool {
-		blockTime := time.UnixMilli(int64(head.ExtractHeader().Payload.Timestamp))
-		return blockTime.UnixMilli() >= arrivalTime.UnixMilli() && blockTime.Sub(s.config.Now()) <= maxBlockTimeLead
-	}); err == nil || ctx.Err() != nil {
-		return err
-	}
-	// The local clock is wrong, or no block arrives. A peer that answers from now on has got its own lease after arrivalTime.
-	return s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime.Add(leaseDuration))
+	return s.config.Checkpoints.WaitForConfirmation(ctx, arrivalTime)
 }
 
 // resolveDrop returns the location of a transaction that the mempool dropped, which may have executed from another

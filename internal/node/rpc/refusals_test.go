@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
@@ -25,7 +26,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
@@ -149,42 +149,23 @@ func startNodeWithClock(t *testing.T, offset time.Duration) (*testNode, time.Tim
 	return node, clock.Load()
 }
 
-func TestRefusalWaitsForABlockWithALaterTimestamp(t *testing.T) {
-	node, now := startNodeWithClock(t, time.Hour)
-	node.leaseDuration.Store(time.Hour)
-	payment := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
-	_, err := node.client.SendTransactionSync(t.Context(), payment, new(20*time.Millisecond))
-	require.True(t, client.IsSyncing(err), "%v", err)
-
-	leaseRequests := make(chan struct{})
-	node.waitForConfirmation.Store(func(context.Context, time.Time) error { close(leaseRequests); return nil })
-	waitForReceipt := node.startSend(node.client, payment)
-	<-leaseRequests
-	payload := node.NewPayload(node.GetHeadPayload(), nil)
-	payload.Timestamp = protocol.Timestamp(now.UnixMilli())
-	node.executePayload(payload)
-	requireCode(t, codeRefused, "insufficient funds", getError(waitForReceipt()))
-}
-
-func TestRefusalWithoutAMatchingTimestampNeedsALeaseThatIsOneDurationLater(t *testing.T) {
+func TestRefusalNeedsAConfirmationAtAnyClockOffset(t *testing.T) {
 	for _, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
-		node, _ := startNodeWithClock(t, clockOffset)
-		node.leaseDuration.Store(time.Millisecond)
-		payment := node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1)
-		var arrivalTime watch.Value[time.Time]
-		node.waitForConfirmation.Store(func(_ context.Context, minStart time.Time) error {
-			if arrivalTime.Load().IsZero() {
-				arrivalTime.Store(minStart)
-			}
-			if minStart.Sub(arrivalTime.Load()) >= node.GetLeaseDuration() {
-				return context.DeadlineExceeded
-			}
-			return nil
+		node, now := startNodeWithClock(t, clockOffset)
+		user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
+		payment := node.signPayment(user, common.Address{1}, 1, 1)
+		node.waitForConfirmation.Store(func(_ context.Context, arrivalTime time.Time) error {
+			assert.WithinDuration(t, now, arrivalTime, time.Minute)
+			return context.DeadlineExceeded
 		})
 		err := node.client.SendTransaction(t.Context(), payment)
 		require.True(t, client.IsSyncing(err), "clock offset %v: %v", clockOffset, err)
 		node.waitForConfirmation.Store(nil)
 		requireCode(t, codeRefused, "insufficient funds", node.client.SendTransaction(t.Context(), payment))
+
+		funding := node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1)
+		node.waitForConfirmation.Store(func(context.Context, time.Time) error { node.commitBlock(funding); return nil })
+		require.NoError(t, node.client.SendTransaction(t.Context(), payment), "the confirmed block funds the sender")
 	}
 }
 

@@ -90,7 +90,7 @@ func (s *Server) getArrivalTime(ctx context.Context) time.Time {
 	return s.config.Now().Add(-elapsed)
 }
 
-// confirmLatest returns nil once the node shows every block that a quorum showed when the request of ctx arrived.
+// confirmLatest returns nil once the node shows every block that was final when the request of ctx arrived.
 func (s *Server) confirmLatest(ctx context.Context) error {
 	arrivalTime := s.getArrivalTime(ctx)
 	// With a canceled context the call does not block. It still includes arrivalTime in the next round.
@@ -163,6 +163,21 @@ func (s *Server) serveImmutable(ctx context.Context, read chainReader) (json.Raw
 // serveAtBlock serves a read whose result depends only on the block id.
 func (s *Server) serveAtBlock(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
 	return s.serveChain(ctx, isBlockTag(id), read)
+}
+
+// serveAdvice serves a suggestion, for which the latest block under the lease is recent enough. A failure is no suggestion:
+// it may result from a transaction that the node lacks, so read then runs again on a confirmed snapshot.
+func (s *Server) serveAdvice(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
+	return s.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+		if !isBlockTag(id) {
+			return read(ctx, chain)
+		}
+		result, err := read(ctx, snapshot{executed: chain.executed, latest: chain.latest})
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errkind.ErrCorrupt) {
+			return nil, cmp.Or(chain.checkConfirmed(), err)
+		}
+		return result, err
+	})
 }
 
 // serveLookup is serveScan for a read of a few records, which needs no cancellation.

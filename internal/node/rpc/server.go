@@ -53,7 +53,6 @@ type Checkpoints interface {
 	CertifyAncestor(height protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error)
 	CheckCurrent() error
 	WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error
-	GetLeaseDuration() time.Duration
 	IsLagging() bool
 }
 

@@ -19,12 +19,20 @@ import (
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 )
 
+// stateReader returns the result of a read of one state.
+type stateReader func(context.Context, *execution.State) (any, error)
+
 // serveState replies with the result of read on the state after a block, by default the latest.
-func (s *Server) serveState(ctx context.Context, id *pinapi.BlockID, read func(context.Context, *execution.State) (any, error)) (json.RawMessage, error) {
-	return s.serveAtBlock(ctx, getOrZero(id), func(ctx context.Context, chain snapshot) (any, error) {
-		height, err := chain.resolveHeight(getOrZero(id))
+func (s *Server) serveState(ctx context.Context, id *pinapi.BlockID, read stateReader) (json.RawMessage, error) {
+	return s.serveAtBlock(ctx, getOrZero(id), bindState(getOrZero(id), read))
+}
+
+// bindState returns the chainReader that runs read on the state after the block id.
+func bindState(id pinapi.BlockID, read stateReader) chainReader {
+	return func(ctx context.Context, chain snapshot) (any, error) {
+		height, err := chain.resolveHeight(id)
 		if err != nil {
-			return nil, requireBlock(getOrZero(id), err)
+			return nil, requireBlock(id, err)
 		}
 		state, err := chain.executed.GetState(height)
 		if err != nil {
@@ -32,7 +40,7 @@ func (s *Server) serveState(ctx context.Context, id *pinapi.BlockID, read func(c
 		}
 		result, err := read(ctx, state)
 		return result, chain.classifyMissingData(height, err)
-	})
+	}
 }
 
 // GetBalance implements eth_getBalance.
@@ -138,11 +146,11 @@ func (a *overrideArgument) UnmarshalJSON(data []byte) error {
 
 type stateOverrides map[common.Address]overrideArgument
 
-// serveSimulation replies with the result of simulate on the state after a block, with overrides.
-func serveSimulation[Result any](ctx context.Context, s *Server, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides,
+// bindSimulation returns the stateReader that runs simulate on a state with overrides.
+func bindSimulation[Result any](s *Server, arguments callArguments, overrides *stateOverrides,
 	simulate func(*execution.State, context.Context, ethereum.CallMsg) (Result, error), formatResult func(Result) any,
-) (json.RawMessage, error) {
-	return s.serveState(ctx, id, func(ctx context.Context, state *execution.State) (any, error) {
+) stateReader {
+	return func(ctx context.Context, state *execution.State) (any, error) {
 		message, err := arguments.buildMessage(s.config.Network.ChainID)
 		if err != nil {
 			return nil, err
@@ -157,7 +165,7 @@ func serveSimulation[Result any](ctx context.Context, s *Server, arguments callA
 		}
 		result, err := simulate(overridden, declareLongWork(ctx), message)
 		return formatResult(result), err
-	})
+	}
 }
 
 // declareLongWork keeps a simulation from starting a long precompile call on a worker for short reads.
@@ -167,12 +175,14 @@ func declareLongWork(ctx context.Context) context.Context {
 
 // Call implements eth_call.
 func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
-	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).Call, func(output []byte) any { return hexutil.Bytes(output) })
+	call := bindSimulation(api.server, arguments, overrides, (*execution.State).Call, func(output []byte) any { return hexutil.Bytes(output) })
+	return api.server.serveState(ctx, id, call)
 }
 
 // EstimateGas implements eth_estimateGas.
 func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
-	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
+	estimate := bindSimulation(api.server, arguments, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
+	return api.server.serveAdvice(ctx, getOrZero(id), bindState(getOrZero(id), estimate))
 }
 
 type accessListJSON struct {
@@ -183,7 +193,7 @@ type accessListJSON struct {
 
 // CreateAccessList implements eth_createAccessList.
 func (api ethAPI) CreateAccessList(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
-	return serveSimulation(ctx, api.server, arguments, id, overrides, (*execution.State).CreateAccessList, func(result execution.AccessListResult) any {
+	return api.server.serveState(ctx, id, bindSimulation(api.server, arguments, overrides, (*execution.State).CreateAccessList, func(result execution.AccessListResult) any {
 		return accessListJSON{AccessList: result.AccessList, GasUsed: hexutil.Uint64(result.GasUsed), Error: result.Failure}
-	})
+	}))
 }

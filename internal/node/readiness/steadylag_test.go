@@ -1,4 +1,4 @@
-package checkpoint
+package readiness
 
 import (
 	"testing"
@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
-	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
@@ -17,28 +16,29 @@ import (
 func countRefusalsAtLag(t *testing.T, lag time.Duration, batchLength int) (refusalCount int) {
 	const blockInterval, warmUpBlockCount = 50 * time.Millisecond, 400
 	fixture := protocoltest.NewFixture(t, 4)
-	mesh := p2ptest.NewCluster(t, fixture).Meshes[0] // It is not started, so it drops every probe.
+	config := p2ptest.NewCluster(t, fixture).GetConfig(0)
 	synctest.Test(t, func(t *testing.T) {
 		startTime := time.Now()
 		getHeight := func() protocol.Height { return protocol.Height(time.Since(startTime) / blockInterval) }
-		monitor := readiness.NewMonitor(readiness.Config{BlockInterval: blockInterval, GetFinalizedHeight: getHeight, GetExecutedHeight: getHeight, Now: time.Now})
-		p := newProber(Config{Network: fixture.Network, Signer: fixture.Signers[0], Mesh: mesh, Now: time.Now, Readiness: monitor})
-		go p.sendProbes(t.Context())
+		n := newProbingNode(t, config, 0) // Its mesh does not run, so it drops every probe.
+		n.Monitor.config.GetFinalizedHeight, n.Monitor.config.GetExecutedHeight = getHeight, getHeight
+		go n.startPeriodicRounds(t.Context())
 		for blockIndex := range 2 * warmUpBlockCount {
 			time.Sleep(blockInterval)
 			synctest.Wait()
 			if blockIndex%batchLength == 0 {
-				monitor.RecordCertified(getHeight())
+				n.RecordCertified(getHeight())
 			}
-			p.mutex.Lock()
-			probes := p.probes
-			p.mutex.Unlock()
-			for _, probe := range probes {
+			n.Prober.mutex.Lock()
+			rounds := n.rounds
+			n.Prober.mutex.Unlock()
+			peerHeight := getHeight() + n.CountBlocks(lag)
+			for _, r := range rounds {
 				for _, peer := range fixture.Signers[1:] {
-					p.recordReply(peer.Index(), probe.id, getHeight()+monitor.CountBlocks(lag))
+					n.recordReply(peer.Index(), &heightReply{RoundID: r.id, VotedHeight: peerHeight, ShownHeight: peerHeight})
 				}
 			}
-			if blockIndex >= warmUpBlockCount && monitor.CheckCurrent() != nil {
+			if blockIndex >= warmUpBlockCount && n.CheckCurrent() != nil {
 				refusalCount++
 			}
 		}

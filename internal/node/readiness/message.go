@@ -1,0 +1,92 @@
+package readiness
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// maxProbeBytes bounds a probeMessage, and also one signedHeight together with one nonce.
+	maxProbeBytes = 128
+	// maxRoundFollowers bounds the followers that one round serves, and so the upload of a relay. Others wait for the next round.
+	maxRoundFollowers = 16
+)
+
+// nonce is a random value that a node draws at the start of a round.
+type nonce [16]byte
+
+// computeRoundID returns the value that replies repeat. A reply is therefore younger than each of nonces.
+func computeRoundID(nonces []nonce) common.Hash { return sha256.Sum256(protocol.MustEncodeRLP(nonces)) }
+
+// probeMessage is the message on p2p.ChannelHeightProbe, in RLP. One field is set. The link identifies the sender.
+type probeMessage struct {
+	Request *heightRequest `rlp:"nil"`
+	Reply   *heightReply   `rlp:"nil"`
+	// Nonce asks the receiver to be the relay of the sender's round.
+	Nonce *nonce `rlp:"nil"`
+}
+
+type heightRequest struct {
+	RoundID common.Hash
+	// NeedsSignature is set if the sender relays the replies to other nodes.
+	NeedsSignature bool
+}
+
+type heightReply struct {
+	RoundID common.Hash
+	// VotedHeight covers the sender's finalize votes, and ShownHeight the blocks that it has shown to clients.
+	VotedHeight, ShownHeight protocol.Height
+	// Signature is empty, or that of signedHeight.
+	Signature []byte
+}
+
+// signedHeight is a reply that a third node can verify. Signature is by the identity key of Signer, over encodeStatement.
+type signedHeight struct {
+	Signer      quorum.ValidatorIndex
+	VotedHeight protocol.Height
+	Signature   []byte
+}
+
+func encodeStatement(network *protocol.Network, roundID common.Hash, votedHeight protocol.Height) []byte {
+	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, votedHeight})
+}
+
+func (s signedHeight) isValid(network *protocol.Network, roundID common.Hash) bool {
+	return int(s.Signer) < len(network.Validators) &&
+		ed25519.Verify(ed25519.PublicKey(network.Validators[s.Signer].IdentityKey), encodeStatement(network, roundID, s.VotedHeight), s.Signature)
+}
+
+// heightProof is the message on p2p.ChannelHeightProof, in RLP: a relay's answer to each of Nonces.
+type heightProof struct {
+	Nonces []nonce
+	// Replies has q elements, in ascending order of Signer.
+	Replies []signedHeight
+}
+
+func getMaxProofBytes(network *protocol.Network) int {
+	return (len(network.Validators) + maxRoundFollowers) * maxProbeBytes
+}
+
+// verify returns the highest voted height of the quorum in p. It costs q signature checks.
+func (p *heightProof) verify(network *protocol.Network) (votedHeight protocol.Height, err error) {
+	if expected := network.ValidatorSet.Quorum(); len(p.Replies) != expected {
+		return 0, errkind.Invalidf("height proof has %d replies, expected %d", len(p.Replies), expected)
+	}
+	roundID := computeRoundID(p.Nonces)
+	for index, reply := range p.Replies {
+		if index > 0 && reply.Signer <= p.Replies[index-1].Signer {
+			return 0, errkind.Invalidf("height proof has signer %d after signer %d, expected ascending order", reply.Signer, p.Replies[index-1].Signer)
+		}
+		if !reply.isValid(network, roundID) {
+			return 0, errkind.Invalidf("height proof has an invalid signature of validator %d", reply.Signer)
+		}
+		votedHeight = max(votedHeight, reply.VotedHeight)
+	}
+	return votedHeight, nil
+}
