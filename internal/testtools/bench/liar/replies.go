@@ -4,10 +4,22 @@ import (
 	"bytes"
 	"sync/atomic"
 	"time"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // slowReplyDelay is just below the observer's timeout for a body, so that the request does not fail.
 const slowReplyDelay = 4500 * time.Millisecond
+
+// filterMessageReplies passes each reply that travels on a channel to filter: blocks, segments, and the height proofs of a relay.
+func (l *liar) filterMessageReplies(filter func(reply []byte, send func([]byte) bool)) {
+	l.filterBlockReplies(filter)
+	l.addSendFilter(p2p.ChannelHeightProof, func(send p2p.SendFunc, to quorum.ValidatorIndex, proof []byte) bool {
+		filter(proof, func(proof []byte) bool { return send(to, proof) })
+		return true
+	})
+}
 
 // installCorruptReplies damages the reply to every request of another validator.
 func installCorruptReplies(l *liar, told *counter) {
@@ -15,7 +27,7 @@ func installCorruptReplies(l *liar, told *counter) {
 		told.countLie()
 		return corruptEncoding(reply, told)
 	})
-	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) { told.countIfSent(send(corruptEncoding(reply, told))) })
+	l.filterMessageReplies(func(reply []byte, send func([]byte) bool) { told.countIfSent(send(corruptEncoding(reply, told))) })
 }
 
 // corruptEncoding returns a damaged copy. A change of the last byte leaves an external body, a
@@ -46,7 +58,7 @@ func installSlowReplies(l *liar, told *counter) {
 		}
 		return reply
 	})
-	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
+	l.filterMessageReplies(func(reply []byte, send func([]byte) bool) {
 		told.countLie()
 		time.AfterFunc(slowReplyDelay, func() { send(reply) })
 	})
@@ -65,11 +77,11 @@ func installStaleReplies(l *liar, told *counter) {
 			return *stale
 		}
 	}
-	filterReply, filterBlockReply := newFilter(), newFilter()
+	filterReply, filterMessageReply := newFilter(), newFilter()
 	l.replyFilters = append(l.replyFilters, func(reply []byte, _ int) []byte { return filterReply(reply) })
-	l.filterBlockReplies(func(reply []byte, send func([]byte) bool) {
+	l.filterMessageReplies(func(reply []byte, send func([]byte) bool) {
 		// The previous reply may belong to a channel with a higher limit.
-		if stale := filterBlockReply(reply); len(stale) <= len(reply) {
+		if stale := filterMessageReply(reply); len(stale) <= len(reply) {
 			send(stale)
 		}
 	})
