@@ -21,20 +21,39 @@ var statusNames = [...]pinapi.OutputStatus{
 
 // checkClients compares what the clients received with the finalized chain.
 func (t *timeline) checkClients(ctx context.Context) error {
-	return record.Scan(t.paths,
-		record.Visit(func(submission *record.Submission) error {
+	timesByFile := make([]receiptTimes, len(t.paths))
+	for index, path := range t.paths {
+		if err := record.Scan([]string{path}, record.Visit(func(submission *record.Submission) error {
 			t.checkSubmission(submission)
+			if receipt := submission.Receipt; receipt != nil && t.getBlock(receipt.Height) != nil {
+				timesByFile[index].addReceipt(receipt.Height, submission.AnsweredAt)
+			}
 			return ctx.Err()
-		}),
+		})); err != nil {
+			return err
+		}
+	}
+	for index, path := range t.paths {
+		if err := t.checkAnswers(ctx, path, mergeReceiptTimes(timesByFile, index)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAnswers judges the reads in the file at path, whose clock is that of times.
+func (t *timeline) checkAnswers(ctx context.Context, path string, times receiptTimes) error {
+	return record.Scan([]string{path},
 		record.Visit(func(read *record.Read) error {
 			if read.Error == "" && !t.isLying(read.Validator, interval{read.ScheduledAt, read.AnsweredAt}) {
 				t.checkRead(read)
 				t.checkServedHeight(read.Validator, "a lookup", read.LocalHeight, read.ScheduledAt)
+				t.checkCoveredReceipts(times, read.Validator, "a lookup", read.LocalHeight, read.ScheduledAt)
 			}
 			return ctx.Err()
 		}),
 		record.Visit(func(probe *record.Probe) error {
-			t.checkProbe(probe)
+			t.checkProbe(probe, times)
 			return ctx.Err()
 		}),
 		record.Visit(func(proof *record.ReceiptProof) error {

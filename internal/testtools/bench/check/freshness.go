@@ -32,7 +32,7 @@ func (t *timeline) checkReadFreshness() {
 }
 
 // checkServedHeight judges an answer which implies that the chain ends at height, or below. It is stale if
-// the next block had been final for maxServedBlockAge at requestedAt. No fault but a lie excuses that.
+// the next block had been final for maxServedBlockAge at requestedAt. No fault but the node's own lie excuses that.
 func (t *timeline) checkServedHeight(node uint, answer string, height uint64, requestedAt record.Time) {
 	t.addChecked(ReadFreshness, 1)
 	if height >= uint64(len(t.seenAt)-1) {
@@ -44,7 +44,7 @@ func (t *timeline) checkServedHeight(node uint, answer string, height uint64, re
 	}
 }
 
-func (t *timeline) checkProbe(probe *record.Probe) {
+func (t *timeline) checkProbe(probe *record.Probe, times receiptTimes) {
 	if t.isLying(probe.Validator, interval{probe.RequestedAt, probe.AnsweredAt}) {
 		return
 	}
@@ -53,6 +53,7 @@ func (t *timeline) checkProbe(probe *record.Probe) {
 			probe.AnsweredAt, probe.Validator, probe.FinalizedHeight, probe.FinalizedHash)
 	}
 	t.checkServedHeight(probe.Validator, "a finalized block", probe.FinalizedHeight, probe.RequestedAt)
+	t.checkCoveredReceipts(times, probe.Validator, "a finalized block", probe.FinalizedHeight, probe.RequestedAt)
 	if probe.DeniedHeight > probe.FinalizedHeight {
 		t.checkServedHeight(probe.Validator, "a null receipt", probe.DeniedHeight-1, probe.RequestedAt)
 	} else if probe.DeniedHeight > 0 {
