@@ -12,8 +12,6 @@ import (
 const (
 	// marketDecayDivisor is the inverse of the share by which the market fee falls with each anchored block.
 	marketDecayDivisor = 16
-	// maxSampledAnchors bounds the anchors of one block whose fees are looked up.
-	maxSampledAnchors = 16
 	// maxFeeDoublings takes any fee above the highest valid MaxFee, without an overflow.
 	maxFeeDoublings = 30
 )
@@ -40,7 +38,7 @@ type feeMarket struct {
 func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 	m.samples = nil
 	for _, transaction := range block.Transactions {
-		if len(transaction.TxIn) > maxInputs || len(transaction.TxOut) != 2 || len(m.samples) == maxSampledAnchors {
+		if len(transaction.TxIn) > maxInputs || len(transaction.TxOut) != 2 {
 			continue
 		}
 		if _, isAnchor := codec.DecodeScript(transaction.TxOut[anchorVout].PkScript); isAnchor {
@@ -53,20 +51,33 @@ func (m *feeMarket) scanBlock(codec anchorscript.Codec, block *wire.MsgBlock) {
 func (m *feeMarket) readFees(view bitcoin.View) error {
 	m.lowestRate = 0
 	for _, transaction := range m.samples {
-		fee := -transaction.TxOut[anchorVout].Value - transaction.TxOut[changeVout].Value
-		for _, input := range transaction.TxIn {
-			spent, err := view.GetOutput(input.PreviousOutPoint)
-			if err != nil {
-				return fmt.Errorf("read input of anchor %s: %w", transaction.TxHash(), err)
-			}
-			fee += int64(spent.Value)
+		rate, err := readAcceptedRate(view, transaction)
+		if err != nil {
+			return fmt.Errorf("read the fee of anchor %s: %w", transaction.TxHash(), err)
 		}
-		rate := feeRate(1000 * fee / countAnchorVirtualBytes(transaction))
 		if rate > 0 && (m.lowestRate == 0 || rate < m.lowestRate) {
 			m.lowestRate = rate
 		}
 	}
 	return nil
+}
+
+// readAcceptedRate returns the fee rate of an anchor in the last block of view, or 0 if a child may have paid for it.
+// Anyone can mine a junk anchor in that way at a rate that miners would refuse.
+func readAcceptedRate(view bitcoin.View, transaction *wire.MsgTx) (feeRate, error) {
+	change, err := view.GetOutput(wire.OutPoint{Hash: transaction.TxHash(), Index: changeVout})
+	if err != nil || change.Status != bitcoin.StatusUnspent {
+		return 0, err
+	}
+	fee := -transaction.TxOut[anchorVout].Value - transaction.TxOut[changeVout].Value
+	for _, input := range transaction.TxIn {
+		spent, err := view.GetOutput(input.PreviousOutPoint)
+		if err != nil {
+			return 0, err
+		}
+		fee += int64(spent.Value)
+	}
+	return feeRate(1000 * fee / countAnchorVirtualBytes(transaction)), nil
 }
 
 // computeMinRate returns the lowest fee rate that the settings and the peers allow.

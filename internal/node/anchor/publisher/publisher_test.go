@@ -123,6 +123,20 @@ func TestReplacementPaysTheRateThatOtherValidatorsHaveFound(t *testing.T) {
 	require.Equal(t, 30*firstFee, h.GetStatus().Pending.Fee)
 }
 
+// Anyone can mine an output with the network's tag, and pay for it with a child.
+func TestJunkAnchorsDoNotDistortTheMarketRate(t *testing.T) {
+	h := newHarness(t)
+	funding := h.newFunding(slices.Repeat([]int64{coinValue}, 100)...)
+	anchor := h.mineAndStep(funding).Send.Transaction
+	var transactions []*wire.MsgTx
+	for vout := range uint32(50) {
+		junk := bitcointest.NewTransaction([]wire.OutPoint{{Hash: funding.TxHash(), Index: 50 + vout}}, anchor.TxOut[anchorVout], bitcointest.NewOutput(coinValue-1))
+		transactions = append(transactions, junk, bitcointest.NewTransaction([]wire.OutPoint{{Hash: junk.TxHash(), Index: changeVout}}, bitcointest.NewOutput(1)))
+	}
+	h.mineAndStep(append(transactions, anchor)...)
+	require.EqualValues(t, 1000*DefaultSettings().MinFeeRate, h.market.lowestRate)
+}
+
 func TestReplacementOfSeveralInputsOnlyDoublesTheFee(t *testing.T) {
 	h := newHarness(t)
 	require.Len(t, h.mineAndStep(h.newFunding(950, 950, 950)).Send.Transaction.TxIn, 2)
