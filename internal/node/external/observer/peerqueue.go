@@ -84,9 +84,9 @@ func (s *scheduler) updateLatePeers(b *branch, source sourceID, hash chainhash.H
 	if index < 0 {
 		return
 	}
-	recoveryLatency := scaleStallTimeout(now.Sub(b.pipelines[index].progressTime))
-	// The stall timeout is twice the time of the fastest peer.
-	areAllOutpaced := source == validatorSource && s.computeStallTimeout() > 2*recoveryLatency
+	answerDuration := now.Sub(b.pipelines[index].progressTime)
+	recoveryLatency := scaleStallTimeout(answerDuration)
+	areAllOutpaced := source == validatorSource && s.getFastestAnswerDuration() > 2*answerDuration
 	if source == validatorSource && recoveryLatency > stallTimeout {
 		s.hedgeTime = now // Validators are slow too, which is all that a hedge would show.
 	}
@@ -107,6 +107,11 @@ func (s *scheduler) updateLatePeers(b *branch, source sourceID, hash chainhash.H
 // computeStallTimeout returns the time without a delivery after which other sources are asked as well.
 // If even the fastest peer is slow, the cause is the shared link, and a second request only adds load.
 func (s *scheduler) computeStallTimeout() time.Duration {
+	return scaleStallTimeout(s.getFastestAnswerDuration())
+}
+
+// getFastestAnswerDuration returns the lowest peerQueue.answerDuration, or 0 if that is unknown.
+func (s *scheduler) getFastestAnswerDuration() time.Duration {
 	var durations []time.Duration
 	for _, peer := range s.peers {
 		// A peer that was never asked may be fast, unless it cannot be asked.
@@ -115,9 +120,9 @@ func (s *scheduler) computeStallTimeout() time.Duration {
 		}
 	}
 	if len(durations) == 0 {
-		return stallTimeout
+		return 0
 	}
-	return scaleStallTimeout(slices.Min(durations))
+	return slices.Min(durations)
 }
 
 // scaleStallTimeout returns the stall timeout for a link whose fastest source answers in answerDuration.

@@ -100,6 +100,7 @@ type scheduler struct {
 	withheldBlocks map[sourceID]*headertree.Node
 	// hedgeTime is when hedgeSlowPeers last sent a request, or validators last delivered a certified body slowly.
 	hedgeTime time.Time
+	backlog   backlogSample
 	// requestedPinHash is the last pin whose view execution requested, or zero.
 	requestedPinHash chainhash.Hash
 }

@@ -1,10 +1,13 @@
 package observer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 // A pin comes every 2 s. The peers take longer for each body, and validators answer at once.
@@ -34,4 +37,42 @@ func TestValidatorsOnASlowLinkAreRarelyAskedUntilTheyAreFaster(t *testing.T) {
 	latencies[validatorSource] = 0
 	fetchDuration, _ := s.fetchPins(20, latencies)
 	require.Equal(t, schedulerTickInterval, fetchDuration)
+}
+
+// Each peer answers in order at a limited rate, and no single answer is slow enough to stall. Execution needs one block after another.
+func TestFollowerKeepsUpBesideRateLimitedPeers(t *testing.T) {
+	const peerCount, blockCount, blockInterval, tickInterval = 3, 600, 100 * time.Millisecond, 20 * time.Millisecond
+	for _, answerDuration := range []time.Duration{360 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second} {
+		t.Run(answerDuration.String(), func(t *testing.T) {
+			s := &pinSimulation{simulation: newSimulation(t, bitcoin.Regtest, peerCount)}
+			tip, executed, idleTimes := s.tip, s.tip, make(map[sourceID]time.Time)
+			var target *branch
+			for elapsed := time.Duration(0); elapsed < blockCount*blockInterval; elapsed += tickInterval {
+				if elapsed%blockInterval == 0 {
+					tip = s.mineHeaders(tip, 1)
+					for peer := range sourceID(peerCount) {
+						s.recordAnnouncement(peer, tip)
+					}
+				}
+				if target == nil && executed != tip {
+					target = s.addCertifiedBranch(tip.Ancestor(executed.Height() + 1).Hash())
+				}
+				s.deliverDueReplies()
+				for _, next := range s.advanceClock(tickInterval) {
+					arrivalTime := s.now
+					if next.source != validatorSource {
+						arrivalTime = slices.MaxFunc([]time.Time{s.now, idleTimes[next.source]}, time.Time.Compare).Add(answerDuration)
+						idleTimes[next.source] = arrivalTime
+					}
+					s.replies = append(s.replies, scheduledReply{next, arrivalTime})
+				}
+				if target != nil && s.stored[target.tipHash] {
+					executed, s.connected[target.tipHash] = s.headers.Get(target.tipHash), true
+					s.removeBranch(target)
+					target = nil
+				}
+			}
+			require.Less(t, int(tip.Height()-executed.Height()), 10, "blocks that execution is behind")
+		})
+	}
 }
