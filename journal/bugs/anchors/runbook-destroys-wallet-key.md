@@ -6,7 +6,7 @@ Found by a review of the documented promises.
 
 **Cause.** One seed gives the signing key and the wallet key, and the steps considered only the first.
 
-**Fix.** The steps now spend the old wallet first, and keep a key that controls coins. No command withdraws them, so that part is open.
+**Fix.** The steps now spend the old wallet first, and keep a key that controls coins. A [command that withdraws them](../../decisions/anchor-wallet-withdrawal.md) came later.
 
 **Cost.** A retired key with coins has to be kept secret.
 

@@ -1,4 +1,4 @@
-# A follower falls behind beside rate-limited external peers (open)
+# A follower falls behind beside rate-limited external peers
 
 **Found by** an independent model tester (observer).
 
@@ -8,4 +8,4 @@
 
 **Not attempted.** The node cannot distinguish slow peers from its own slow link without also requesting some bodies from validators, and a slow link must cause no repeated download. That needs a bounded probe of the validators.
 
-**Test.** `TestFollowerKeepsUpBesideSteadilySlowPeers` is expected to fail.
+**Since fixed** by [such a probe](../external-chain/peers-that-serve-too-little.md).
