@@ -1,7 +1,6 @@
 package observer
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -39,13 +38,29 @@ func TestValidatorsOnASlowLinkAreRarelyAskedUntilTheyAreFaster(t *testing.T) {
 	require.Equal(t, schedulerTickInterval, fetchDuration)
 }
 
+// queueReplies lets validators answer at once, and each peer answerDuration after its previous reply.
+func (s *pinSimulation) queueReplies(requests []request, answerDuration time.Duration) {
+	for _, next := range requests {
+		arrivalTime := s.now
+		if next.source != validatorSource {
+			for _, queued := range s.replies {
+				if queued.source == next.source {
+					arrivalTime = queued.arrivalTime
+				}
+			}
+			arrivalTime = arrivalTime.Add(answerDuration)
+		}
+		s.replies = append(s.replies, scheduledReply{next, arrivalTime})
+	}
+}
+
 // Each peer answers in order at a limited rate, and no single answer is slow enough to stall. Execution needs one block after another.
 func TestFollowerKeepsUpBesideRateLimitedPeers(t *testing.T) {
 	const peerCount, blockCount, blockInterval, tickInterval = 3, 600, 100 * time.Millisecond, 20 * time.Millisecond
 	for _, answerDuration := range []time.Duration{360 * time.Millisecond, 800 * time.Millisecond, 3 * time.Second} {
 		t.Run(answerDuration.String(), func(t *testing.T) {
 			s := &pinSimulation{simulation: newSimulation(t, bitcoin.Regtest, peerCount)}
-			tip, executed, idleTimes := s.tip, s.tip, make(map[sourceID]time.Time)
+			tip, executed := s.tip, s.tip
 			var target *branch
 			for elapsed := time.Duration(0); elapsed < blockCount*blockInterval; elapsed += tickInterval {
 				if elapsed%blockInterval == 0 {
@@ -58,14 +73,7 @@ func TestFollowerKeepsUpBesideRateLimitedPeers(t *testing.T) {
 					target = s.addCertifiedBranch(tip.Ancestor(executed.Height() + 1).Hash())
 				}
 				s.deliverDueReplies()
-				for _, next := range s.advanceClock(tickInterval) {
-					arrivalTime := s.now
-					if next.source != validatorSource {
-						arrivalTime = slices.MaxFunc([]time.Time{s.now, idleTimes[next.source]}, time.Time.Compare).Add(answerDuration)
-						idleTimes[next.source] = arrivalTime
-					}
-					s.replies = append(s.replies, scheduledReply{next, arrivalTime})
-				}
+				s.queueReplies(s.advanceClock(tickInterval), answerDuration)
 				if target != nil && s.stored[target.tipHash] {
 					executed, s.connected[target.tipHash] = s.headers.Get(target.tipHash), true
 					s.removeBranch(target)
