@@ -171,7 +171,7 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 		balance = fmt.Sprint(publisher.Balance, " satoshis")
 	}
 	if publisher.IsKeyReplaced {
-		printRow("Anchor wallet", "of a replaced key, %s: do not fund it, and once it is empty make the current key the key_file", balance)
+		printRow("Anchor wallet", "of a replaced key, %s: run `pinchain withdraw-anchor-wallet`, and make the current key the key_file", balance)
 	} else {
 		printRow("Anchor wallet", "%s, %s", publisher.Address, balance)
 	}
