@@ -57,6 +57,8 @@ type SyncStatus struct {
 	SecondsLeft *uint64 `json:"secondsLeft"`
 	// SnapshotHeight is the height of the last snapshot that this process installed, or 0.
 	SnapshotHeight uint64 `json:"snapshotHeight"`
+	// CachedQueryCount is the number of queries in replayed blocks that this process answered without reading the index.
+	CachedQueryCount uint64 `json:"cachedQueryCount"`
 	// MissingBlockCount is the number of local blocks that are pruned, given up, or not yet backfilled with their certificates.
 	MissingBlockCount uint64 `json:"missingBlockCount"`
 	// MissingBranchCount is the number of external branches, pinned or orphaned, whose bodies are missing and not given up.

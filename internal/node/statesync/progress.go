@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/inventory"
 )
 
@@ -88,6 +89,7 @@ func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	state, report := s.config.Readiness.GetState(), s.ReportHistory()
 	status := s.getStage(state, report.Missing.ListBlocks().CountHeights())
 	status.State, status.SnapshotHeight, status.History = state, s.installedHeight.Load(), report.FormatRanges()
+	status.CachedQueryCount = observer.History{Observer: s.config.Observer}.CountReplayCacheHits()
 	status.MissingBlockCount = report.ListAbsent().ListBlocks().CountHeights()
 	// The pinned chain counts as one branch.
 	status.MissingBranchCount = report.Missing[inventory.Branches].CountHeights() + min(report.Missing[inventory.Bodies].CountHeights(), 1)

@@ -21,6 +21,9 @@ func (h History) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	return h.index.GetHistoricalView(node, h.loadBlock)
 }
 
+// CountReplayCacheHits is outputindex.Index.CountReplayCacheHits.
+func (h History) CountReplayCacheHits() uint64 { return h.index.CountReplayCacheHits() }
+
 // RetainViews is outputindex.Index.RetainViews. The first call must precede Run.
 func (h History) RetainViews(pinHeight bitcoin.Height) { h.index.RetainViews(pinHeight) }
 

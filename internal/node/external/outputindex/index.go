@@ -208,6 +208,9 @@ func (x *Index) GetExecutionView(pin *headertree.Node) (bitcoin.View, error) {
 	return result, nil
 }
 
+// CountReplayCacheHits returns the lookups that the cache has answered for execution views whose pins were behind it.
+func (x *Index) CountReplayCacheHits() uint64 { return x.cache.replayHitCount.Load() }
+
 func (x *Index) newView(reader *reader, pin *headertree.Node) *view {
 	return &view{reader: reader, cache: x.cache, pin: pin, window: spentWindow{pin.Ref(), x.config.SpentWindow}, headers: x.config.Headers}
 }

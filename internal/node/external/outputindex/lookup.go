@@ -81,6 +81,9 @@ func (l *lookup) readThroughCache(source *view, ids []bitcoin.OutputID) ([]cache
 			l.uncachedIDs = append(l.uncachedIDs, ids[index])
 		}
 	}
+	if source.filler != nil {
+		cache.replayHitCount.Add(uint64(len(ids) - len(l.uncachedIDs)))
+	}
 	if len(l.uncachedIDs) == 0 {
 		return probes, nil
 	}

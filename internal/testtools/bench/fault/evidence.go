@@ -36,6 +36,7 @@ const (
 	resignedCount        = "resigned_count"
 	neededBlockCount     = "needed_block_count"
 	refusedQueryCount    = "refused_query_count"
+	cachedQueryCount     = "cached_query_count"
 	staleAnswerCount     = "stale_answer_count"
 	earlyCheckpointCount = "early_checkpoint_count"
 	equivocationCount    = "equivocation_count"
@@ -74,7 +75,7 @@ const (
 
 var evidenceNames = []string{
 	unreachableCount, restartedCount, recoveredCount, skewedCount, liarCount, lostByteCount, stalledCount, impairedByteCount,
-	missedBlockCount, earlyVoterCount, earlyLeaderCount, resignedCount, neededBlockCount, refusedQueryCount, staleAnswerCount,
+	missedBlockCount, earlyVoterCount, earlyLeaderCount, resignedCount, neededBlockCount, refusedQueryCount, cachedQueryCount, staleAnswerCount,
 	earlyCheckpointCount, equivocationCount, orphanedPinCount, snapshotCount, resumedCount, superfinalAdvance,
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,

@@ -60,6 +60,7 @@ type rejoinObserver struct {
 	afterReorg       networkView
 	superfinalHeight uint64
 	checkpointHeight uint64
+	cachedQueryCount uint64
 	isInterrupted    bool
 	// isEarlyLeader is set from a block that the validator proposed with a lagging index until that term ends.
 	isEarlyLeader bool
@@ -86,6 +87,7 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 		}
 	}
 	o.countIf(snapshotCount, o.figures.SnapshotHeight > 0)
+	o.addEvidence(cachedQueryCount, int(o.cachedQueryCount))
 	o.addEvidence(superfinalAdvance, max(0, int(o.superfinalHeight)-int(o.afterReorg.SuperfinalHeight)))
 	return errors.Join(
 		o.queryNetwork(ctx, o.collectFinalEvidence),
@@ -123,6 +125,7 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 		return ctx.Err() // It does not listen yet.
 	}
 	o.started, o.figures.SnapshotHeight = cmp.Or(o.started, &own), max(o.figures.SnapshotHeight, own.Sync.SnapshotHeight)
+	o.cachedQueryCount = max(o.cachedQueryCount, own.Sync.CachedQueryCount)
 	isIndexBehind := own.Syncing && own.ObserverTip.Height < network.Pin.Height
 	if o.recordFirstTime(&o.figures.VoteMs, network.rejoining.VotedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyVoterCount, isIndexBehind)
