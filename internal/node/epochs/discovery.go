@@ -2,11 +2,13 @@ package epochs
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -19,6 +21,12 @@ const (
 	minDiscoveryInterval    = 200 * time.Millisecond
 	maxDiscoveryInterval    = 2 * time.Second
 	initialDiscoveryTimeout = time.Second
+)
+
+// The pause after an unanswered exchange is between half of a value and that value, which doubles between these bounds.
+const (
+	minExchangePause = 8 * time.Second
+	maxExchangePause = 32 * time.Second
 )
 
 // longRepliesPerSecond bounds the public replies with several ends, which any host can request.
@@ -143,18 +151,29 @@ func (s *Service) startExchanges(ctx context.Context, exchanges *sync.WaitGroup,
 		if _, isOpen := s.openExchanges.LoadOrStore(address, true); !isOpen {
 			exchanges.Go(func() {
 				defer s.openExchanges.Delete(address)
-				_ = s.runExchange(ctx, address)
+				s.runExchangeWithBackoff(ctx, address)
 			})
 		}
 	}
 }
 
-func (s *Service) runExchange(ctx context.Context, address string) error {
+// runExchangeWithBackoff returns only after a pause if address leaves the exchange unanswered. A proxy works on a connection
+// even after its timeout, so prompt retries would keep a slow one saturated, and no exchange or handshake would pass it in time.
+func (s *Service) runExchangeWithBackoff(ctx context.Context, address string) {
 	err := s.exchangeEnds(ctx, address)
 	if err != nil {
 		s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
 	}
-	return err
+	if !errors.Is(err, p2p.ErrUnanswered) {
+		s.pauseByAddress.Delete(address)
+		return
+	}
+	pause := minExchangePause
+	if previous, exists := s.pauseByAddress.Load(address); exists {
+		pause = min(2*previous.(time.Duration), maxExchangePause)
+	}
+	s.pauseByAddress.Store(address, pause)
+	concurrency.Sleep(ctx, pause/2+rand.N(pause/2))
 }
 
 func (s *Service) listUnconnectedAddresses() (addresses []string) {

@@ -21,7 +21,7 @@ func TestOffersPauseAfterAnAddressHasLeftThemUnanswered(t *testing.T) {
 		defer connections[index].Close()
 	}
 	// The first offer times out 6 s after its start at the earliest.
-	require.NoError(t, listener.SetDeadline(startTime.Add(6*time.Second+minOfferPause-offerInterval)))
+	require.NoError(t, listener.SetDeadline(startTime.Add(6*time.Second+minExchangePause/2-offerInterval)))
 	_, err := listener.Accept()
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 

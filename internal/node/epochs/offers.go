@@ -2,7 +2,6 @@ package epochs
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,9 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -26,9 +23,6 @@ const (
 	offersPerInterval = 10
 	// maxOpenOffers exceeds 1, because an exchange that began before the node at an address started may never get a reply.
 	maxOpenOffers = 2
-	// An offer that an address accepts and leaves unanswered counts as open for a further pause, which doubles between these bounds.
-	minOfferPause = 4 * time.Second
-	maxOfferPause = 32 * time.Second
 	// offerTimeout is the wait for the start of an offer: one offerInterval, and the round trip that opens a connection.
 	// endTransferTimeout is added for its two requests, of which the second has the ends.
 	offerTimeout       = offerInterval + time.Second
@@ -47,13 +41,8 @@ func (s *Service) offerEnds(ctx context.Context) {
 	}
 }
 
-// offerToAddress slows down while address delays its replies. A proxy works on a connection even after its timeout,
-// so offers at a constant rate would keep a slow one saturated, and no handshake of the mesh would pass it in time.
 func (s *Service) offerToAddress(ctx context.Context, index int, address string) {
-	var (
-		exchanges errgroup.Group
-		pause     watch.Value[time.Duration]
-	)
+	var exchanges errgroup.Group
 	exchanges.SetLimit(maxOpenOffers)
 	defer func() { _ = exchanges.Wait() }()
 	// The random phase prevents a burst of connections when all validators enter an epoch.
@@ -61,12 +50,7 @@ func (s *Service) offerToAddress(ctx context.Context, index int, address string)
 		connected := append(s.config.Mesh.ListConnectedPeers(), s.config.Self)
 		if isOfferTarget(index, connected, s.config.Network.ValidatorSet.WeakQuorum()) {
 			exchanges.TryGo(func() error {
-				if errors.Is(s.runExchange(ctx, address), p2p.ErrUnanswered) {
-					pause.Store(min(max(2*pause.Load(), minOfferPause), maxOfferPause))
-					concurrency.Sleep(ctx, pause.Load())
-				} else {
-					pause.Store(0)
-				}
+				s.runExchangeWithBackoff(ctx, address)
 				return nil
 			})
 		}

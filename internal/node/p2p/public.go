@@ -64,7 +64,7 @@ func (m *Mesh) servePublicRequest(ctx context.Context, connection *tls.Conn) err
 // RequestPublic returns the reply of the PublicService at address, whose identity it does not check. Every error
 // wraps errkind.ErrUnavailable.
 func (m *Mesh) RequestPublic(ctx context.Context, address string, request []byte, maxReplyBytes int) (reply []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, publicRequestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, publicRequestTimeout, ErrUnanswered)
 	defer cancel()
 	connection, err := m.dialPublic(ctx, address)
 	if err != nil {
@@ -73,7 +73,7 @@ func (m *Mesh) RequestPublic(ctx context.Context, address string, request []byte
 	if err = writePublicFrame(connection, request); err == nil {
 		reply, err = readPublicFrame(connection, maxReplyBytes)
 	}
-	if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	if err != nil && errors.Is(context.Cause(ctx), ErrUnanswered) {
 		return nil, errkind.Unavailablef("no node of this network answers at %s: %w", address, ErrUnanswered)
 	}
 	if err != nil {
