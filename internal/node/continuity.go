@@ -27,11 +27,12 @@ func (c Config) ReadContinuityStatus(isDevnet bool) (highest continuity.Status, 
 	return highest, nil
 }
 
-// isDiskContinuous reports whether the data directory is the one that the node last wrote. Only a validator has that proof.
+// isDiskContinuous reports whether the data directory is the one that the node last wrote.
+// A follower needs no proof: a copy of it signs nothing, so it cannot help to resume an ended epoch.
 func (v *validator) isDiskContinuous() (bool, error) {
 	keys, signer, err := v.keyring.selectKeys(v.network.Epochs.Latest().Load())
 	if err != nil || signer == nil {
-		return false, err
+		return err == nil, err
 	}
 	status, err := v.config.LocateContinuity(keys).ReadStatus()
 	return status == continuity.StatusOriginal, err

@@ -20,7 +20,7 @@ Retired keys count against f until the end anchor has 9 confirmations. So eviden
 `endscan.Gate` keeps one such time. It comes from:
 
 - a scan that has reached a block whose timestamp and whose parent's are no earlier, near the tip of a synced peer;
-- the record of such a scan, on a disk that is not a copy;
+- the record of such a scan, on a disk that is not a copy of a validator's, whose honest key has forgotten the end;
 - the operator's command;
 - a lease that the node obtained within the period, because honest validators grant none after the end. This lets a running node outlast any outage of the external chain. It is never written to disk.
 

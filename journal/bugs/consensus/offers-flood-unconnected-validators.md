@@ -32,3 +32,5 @@ Larger sets sample, for 10 offers a second in total. They assume at least f+1 se
 
 **Tests.** `TestAddressGetsAtMostOneOfferASecondFromAValidator`, `TestDiscoverySkipsAnAddressWithAnOpenExchange`, `TestOnlyOneLaneRetriesAnUnreachablePeer` and `TestUnconnectedValidatorOffersToASample`.
 Both scripts passed unchanged in 3 of 3 runs, on two or three cores.
+
+**Later.** The constant rate still halted a network behind a slower proxy, so [offers now back off](../history/slow-proxy-halts-new-validators.md).
