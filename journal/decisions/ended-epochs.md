@@ -73,3 +73,7 @@ What remains: a client with no store, no checkpoint and only retired nodes canno
 
 On real processes: `TestNodeInAnEndedEpochGivesNoReceiptWithoutItsExternalPeer`, `TestSnapshotFromRetiredKeysGivesNoAnswer` and `TestLendRefusesANewReceiptOfAnEndedEpoch`.
 `TestNoTimeoutPermitsAnAnswer` has the triggers of the earlier fixes, with a fake clock.
+All three failed on the earlier code, with a lost receipt, a superfinal transaction that was "not found", and an accepted forgery.
+
+The testers' scripts for junk anchors and for a restart in a long split pass unchanged. So does that for the ended epoch, but only because a restored validator no longer votes by itself.
+In a copy that first runs `pinchain recover resume-from-backup`, the founder certified 426 blocks and gave no receipt in 45 s.
