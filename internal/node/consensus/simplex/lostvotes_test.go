@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,8 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -110,6 +114,24 @@ func TestLossOfVotesOutlastsARestart(t *testing.T) {
 	require.True(t, c.startsWithLoss("", WriteLog{}))
 	require.False(t, c.startsWithLoss("", WriteLog{HasLostVotes: true}))
 	require.True(t, c.startsWithLoss(""))
+}
+
+func TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath(t *testing.T) {
+	for _, isKeyPathShared := range []bool{true, false} {
+		c, keyPath, dataDirectory := newTestCluster(t, 1), filepath.Join(t.TempDir(), "key.json"), t.TempDir()
+		identityKey := c.fixture.Keys[0].Validator().IdentityKey
+		original, edited := newEmptyValidator(t), newEmptyValidator(t)
+		original.continuity = continuity.Locate(keyPath, dataDirectory, identityKey)
+		require.NoError(t, original.continuity.MarkKeyUnused())
+		edited.continuity = continuity.Locate(filepath.Join(t.TempDir(), "key.json"), dataDirectory, identityKey)
+		if isKeyPathShared {
+			edited.continuity = continuity.Locate(keyPath, t.TempDir(), identityKey)
+		}
+		c.validators[0] = edited
+		require.Equal(t, !isKeyPathShared, c.startsWithLoss("", WriteLog{}))
+		c.validators[0] = original
+		require.True(t, c.startsWithLoss(""))
+	}
 }
 
 func TestStoreOfAnEarlierReleaseIsAdoptedOnce(t *testing.T) {
@@ -251,6 +273,15 @@ func TestOldLogThatNoCertificateExposesDoesNotCountInItsOwnPoll(t *testing.T) {
 	h.log, h.hasLostVotes = h.log[:recordCount], true
 	h.restartMachine()
 	require.Equal(t, 3, h.countRepliesUntilRecovery())
+}
+
+func TestSoleValidatorVotesAfterACrashBeforeItsCertificateIsLogged(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 1)
+	h := &harness{t: t, network: fixture.Network, signers: fixture.Signers, decoder: NewDecoder(fixture.Network), topology: collectors.NewTopology(1)}
+	ref := BlockRef{View: firstView, Height: 1}
+	h.log = []Record{{Vote: h.signVote(h.self, Ballot{Notarize, ref})}}
+	h.restartMachine()
+	require.Len(t, listEffects[ReportRecovery](h), 1)
 }
 
 func TestSoleValidatorResumesOnlyWithItsLastVotes(t *testing.T) {
