@@ -190,6 +190,8 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 			c.state.scheduleRescan(p.RescanHeight)
 			p.RescanHeight = 0
 		}
+		// A thief does not wait for the payout, so the spend can be in a block that was scanned before it.
+		c.reportFailure(ctx, "find the spend of a payout", c.findReportedSpend(ctx, s, view.Deposit))
 		skipCount := min(last.skipCount+1, maxRetryBlocks)
 		p.attemptsByURL[s.url] = attempts{NextHeight: height + bitcoin.Height(skipCount), skipCount: skipCount, reportedStatus: status}
 		return nil

@@ -64,8 +64,8 @@ func (c *custodian) recordDepositSpends(height bitcoin.Height, transaction *wire
 	}
 }
 
-// findReportedSpend queues the spend of a credited deposit that counts as zero, which may belong to an unregistered
-// account. The node only names the block, so it cannot invent a spend.
+// findReportedSpend queues the spend of a deposit that is not spendable. The scan may have missed it if the account is
+// unregistered. The node only names the block, so it cannot invent a spend.
 func (c *custodian) findReportedSpend(ctx context.Context, s session, deposit contracts.DepositView) error {
 	outpoint := lend.GetOutpoint(deposit)
 	if deposit.Spendable || s.tip == nil || c.state.Spends[bitcoin.NewOutputID(outpoint)] != nil {

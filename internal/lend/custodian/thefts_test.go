@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
@@ -75,6 +76,21 @@ func TestSpendThatPaysNoPayoutIsReportedAsATheft(t *testing.T) {
 			require.NotContains(t, f.getPage("/healthz"), "stolen")
 		})
 	}
+}
+
+func TestTheftThatPrecedesThePayoutOfAnUnregisteredAccountIsReported(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.mineDeposit(f.operator, coin, lend.MinConfirmations)
+	f.requireSuccess(f.operator.ClaimDeposit(t.Context(), f.operator.Address(), 0, outpoint))
+	abovePin := f.External.MineCustomBlock(f.Pin, func(block *wire.MsgBlock) { block.Transactions = append(block.Transactions, buildTheft(outpoint)) })
+	f.chain.SetTip(abovePin)
+	require.NoError(t, f.custodian.runRound(t.Context()))
+	f.requireSuccess(f.operator.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
+	require.NoError(t, f.custodian.runRound(t.Context()))
+	f.MineBranch(abovePin, 1)
+	f.AnchorHead()
+	f.runRounds()
+	require.Contains(t, f.getPage("/healthz"), "stolen deposits: 1,")
 }
 
 func TestLargeTheftIsReportedAfterTheSpentWindowUntilItIsAcknowledged(t *testing.T) {

@@ -57,11 +57,13 @@ func (c *Checker) scanSpends(ctx context.Context, payouts []*Payout) (err error)
 		if spend := s.spends[lend.GetOutpoint(payout.Deposit)]; spend.transaction != nil && uint32(spend.height) <= pin.Height {
 			payout.setSpend(spend.transaction, c.MaxFee)
 		} else if payout.GetStatus() == lend.PayoutSpent {
-			s.spends = nil // A reorg has moved the spend below the start of the scan.
-			return fmt.Errorf("the scanned blocks have no spend of %s", lend.GetOutpoint(payout.Deposit))
+			err = fmt.Errorf("the scanned blocks have no spend of %s", lend.GetOutpoint(payout.Deposit))
 		}
 	}
-	return nil
+	if err != nil {
+		s.spends = nil // A reorg may have moved the spend below the start of the scan, so the next call restarts it.
+	}
+	return err
 }
 
 func (s *spendScanner) isUnwatched(payout *Payout) bool {
