@@ -99,9 +99,12 @@ func (s *lendSession) newVerb(usage, summary string, action lendAction) *cobra.C
 	})
 }
 
+// verbsWithoutWarning includes those that print one value, which scripts capture.
+var verbsWithoutWarning = []string{"address", "balance", "upgrade"}
+
 // warnOfOutdatedContract ignores a failed read, which the verb's own reads report.
 func (s *lendSession) warnOfOutdatedContract(ctx context.Context) {
-	if s.command.Name() == "upgrade" {
+	if slices.Contains(verbsWithoutWarning, s.command.Name()) {
 		return
 	}
 	if err := s.reader.CheckProgramVersion(ctx); errors.Is(err, lend.ErrContractOutdated) {

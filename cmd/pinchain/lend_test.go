@@ -66,8 +66,7 @@ func (f *lendFixture) requireOutput(commandLine, expected string) string {
 
 // payDepositAddress mines a deposit of one coin for account 0, and returns it as TXID:VOUT.
 func (f *lendFixture) payDepositAddress(confirmations int) string {
-	words := strings.Fields(f.requireOutput("address", "bcrt1q")) // A warning can precede the address.
-	script, err := lend.ParseExternalAddress(words[len(words)-1], f.External.Params)
+	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
 	require.NoError(f.t, err)
 	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(100_000_000, script))
 	f.MineBlocks(confirmations, payment)

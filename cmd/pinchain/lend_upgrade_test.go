@@ -77,7 +77,7 @@ func TestUpgradeIgnoresOnlyTheNamedPayoutAndCanBeRepeated(t *testing.T) {
 func TestCommandsWarnOfAnOutdatedContract(t *testing.T) {
 	const warning = "Warning: the contract is outdated: it has version 2"
 	f := newVersion2Fixture(t)
-	for _, commandLine := range []string{"status", "balance", "mint 1"} {
+	for _, commandLine := range []string{"status", "position", "mint 1"} {
 		f.requireOutput(commandLine, warning)
 	}
 	f.requireOutput("upgrade", "Upgraded")
