@@ -13,3 +13,5 @@
 **Cost.** Two proposals with the same flags have different hashes.
 
 **Tests.** `TestSignaturesOfAnAbandonedChangeExpire`, which now signs an expiry, and `TestExpiredChangeIsNoDutyAndYieldsToANewOne`.
+
+**Later.** Changes expire by default in every epoch with rules version 3 or later, also on an upgraded network. A client that was built with `171c36d` must be rebuilt before such a change, or the operators pass `--valid-for 0`. `TestChangesExpireByDefault` is an ordinary test. Earlier rules cannot express an expiry, so only another change voids their signatures.

@@ -20,3 +20,5 @@ a new connection of that validator, a report that has the blocks, and any peer s
 
 **Tests.** That one, and `TestLostBlocksStayLostWhileAValidatorIsOffline`, which was an expected failure.
 On four real processes, the three others stayed `current` after a kill and after one of them restarted, and removed the fourth without `--force`.
+
+**Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -11,3 +11,5 @@ Found by an independent model tester (external view).
 **Cost.** Disk space grows with the external chain: by calculation 144 MB a day for 1 MB blocks on mainnet, and 43 GB at 2 s. Nodes with `sync.retained_blocks` prune as before.
 
 **Test.** `TestPinnedBodiesAreRetainedAndBackfilled`. With its part of the fix disabled, each named test failed.
+
+**Later.** Unpruned nodes now [keep the whole pinned chain](../../decisions/history-inventory.md#losing-less), so no reorg needs an archive node.

@@ -17,3 +17,5 @@ and its `current` then lets the operator delete the last copy. Only an operator 
 **Changed test.** `TestBlocksThatAFormerValidatorMayHoldAreNotLost` expected no missing block for an unknown retention.
 
 **Tests.** That one, `TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt` and `TestNewValidatorLearnsTheRetentionOfAFormerOne`.
+
+**Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -16,3 +16,5 @@ A range that all validators have skipped, and none has pruned, is given up too, 
 
 **Tests.** `TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent`, `TestMissingBlocksCountUntilEverySourceHasLostThem` and `TestOfflineValidatorThatPrunesDoesNotKeepANodeBackfilling`.
 `TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks` had stopped a pruning validator, and now stops an unpruned one.
+
+**Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -15,3 +15,5 @@ Accepting the claim of a validator with the same name would let a faulty success
 A claim that the old key signs is sound, but needs a new field in the reports, and signatures that are stored and chained, because the runbook removes the old key.
 
 **Tests.** `TestNodeThatHasMovedStillClaimsItsFormerKeys`. `TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey` is an expected failure.
+
+**Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -15,3 +15,5 @@ Their state has the hashes of anchored blocks, but those can be thousands of blo
 **Cost.** One state read for each such signature.
 
 **Test.** `TestValidatorsSignPrunedBlocksAgainFromTheirState`. With 4 processes, the only unpruned one proved an old receipt after its certificate store was deleted.
+
+**Later.** Blocks from before rules version 3 are [fixed too](../../decisions/history-inventory.md#losing-less).
