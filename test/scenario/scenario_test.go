@@ -121,11 +121,23 @@ func TestScenarioAbsenceEndsByEachRoute(t *testing.T) {
 		"fault=["+fmt.Sprintf(rejoin, "replay", "1s")+","+fmt.Sprintf(rejoin, "snapshot", "18s")+"]")
 }
 
-// The validator misses a burst of external blocks under load. A memory limit needs a cgroup, so this run has none.
+// The validator misses a burst of external blocks under load. A memory limit needs a cgroup, so these runs have none.
 func TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned(t *testing.T) {
-	runScenario(t, "catchup-one-machine", 4, "dataset={absence_blocks=100}", "load.queries.per_transaction=21", "warm_up=1s", "duration=45s",
-		`window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`, `external={block_interval="500ms", transactions_per_block=1000}`,
-		"fault.0.duration=24s", "fault.0.min={missed_block_count=200, refused_query_count=1}", "fault.1.duration=10s", "fault.2.at=25s", "fault.2.depth=24", "fault.3.at=28s")
+	t.Parallel()
+	t.Run("reorg during the replay", func(t *testing.T) {
+		runScenario(t, "catchup-one-machine", 4, "dataset={absence_blocks=100}", "load.queries.per_transaction=21", "warm_up=1s", "duration=45s",
+			`window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`, `external={block_interval="500ms", transactions_per_block=1000}`,
+			"fault.0.duration=24s", "fault.0.min={missed_block_count=200, refused_query_count=1}", "fault.1.duration=10s", "fault.2.at=25s", "fault.2.depth=24", "fault.3.at=28s")
+	})
+	// With little memory, a replay that reads the index for every query never ends. These external blocks are
+	// nearly empty, so the index outruns execution, and the replayed pins are behind it.
+	t.Run("queries behind the index", func(t *testing.T) {
+		runScenario(t, "catchup-one-machine", 4, "dataset={deposits=1000, claimable_deposits=500}", "load.queries.per_transaction=21", "warm_up=1s", "duration=14s",
+			`required_checks=["agreement", "no_loss", "query_answers"]`, `window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`,
+			`external={block_interval="500ms", transactions_per_block=10}`,
+			`fault=[{name="return", kind="rejoin", at="1s", duration="10s", group="returning", route="replay", min={cached_query_count=1}},`+
+				` {name="gap", kind="gap", at="7s", duration="3s", blocks=120}]`)
+	})
 }
 
 func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {

@@ -44,3 +44,6 @@ the disk, one for each core, and a node can still fall behind. That needs a time
 
 **Tests.** `TestRelaxedCollectorYieldsToTheReservedPageCache`, `TestCatchUpTradesSpaceForWritesOnlyWhileTheTablesFitInMemory` and `TestCacheServesAReplayWhosePinsAreInTheBase`.
 `TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned` runs the scenario small, but without a memory limit, so it also passes without the fix.
+
+**Later.** That test now also requires `cached_query_count`, which shows fix 3 without a memory limit. With the fix removed the count is 0. In the original run it depended on timing (216 to 3,771 in three runs), because execution
+can keep up with an index of full blocks. So a second run has nearly empty external blocks (9,018 and 9,340). Fixes 1 and 2 act only under a memory limit, and keep their package tests.
