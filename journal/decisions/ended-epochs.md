@@ -77,3 +77,4 @@ All three failed on the earlier code, with a lost receipt, a superfinal transact
 
 The testers' scripts for junk anchors and for a restart in a long split pass unchanged. So does that for the ended epoch, but only because a restored validator no longer votes by itself.
 In a copy that first runs `pinchain recover resume-from-backup`, the founder certified 426 blocks and gave no receipt in 45 s.
+Two scripts that restart a node while mining is paused, outside a devnet, now wait for the command, and pass with it: those for `verify --header-rpc` and for pinned bodies on replaced disks.

@@ -9,7 +9,7 @@ A copy of the scripts confirmed that. Its proxy admits a fixed number of connect
 
 | Script and proxy | Before | At most 2 open offers to an address | That, and a pause after unanswered offers | That pause in discovery too |
 |---|---|---|---|---|
-| Partition at the boundary, 20 a second | No block in 181 s. 24 of 26 connections a second were public requests, and the wait rose to 82 s. | | Blocks 5 s after the partition | |
+| Partition at the boundary, 20 a second | No block in 181 s. 24 of 26 connections a second were public requests, and the wait rose to 82 s. | | Blocks 5 s after the partition | 4 s, with a proxy that is slow from the change on |
 | All replaced, 8 a second throughout | No block in 60 s; 29 public requests a second, and a wait of 177 s | No block in 60 s; 13 a second, and 50 s | No result: `submit` refused the change | |
 | All replaced, 8 a second from the change on | No block in 60 s, with a wait of 10 s | | No block in 60 s | Blocks resumed |
 
@@ -22,3 +22,4 @@ The earlier fix rejected a backoff, because a restored node may start behind suc
 **Cost.** A node behind a proxy that held its connections learns of a change from offers up to 38 s later. Its own discovery is not delayed. At 8 connections a second, blocks took most of a minute to resume.
 
 **Test.** `TestOffersPauseAfterAnAddressHasLeftThemUnanswered`, which failed without the fix.
+Both scripts also passed unchanged, in one run each on 4 shared cores.
