@@ -98,3 +98,24 @@ func TestInvalidSettingsNameTheirKey(t *testing.T) {
 		require.ErrorContains(t, settings.Validate(), key)
 	}
 }
+
+func TestConfiguredRouteYieldsToWhatTheNodeNeeds(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.extendSource(1)
+	for name, test := range map[string]struct {
+		configured, expected Route
+		edit                 func(*Config)
+	}{
+		"a validator that is behind":  {RouteSnapshot, RouteSnapshot, func(*Config) {}},
+		"a current validator":         {RouteSnapshot, RouteAuto, func(c *Config) { c.Readiness = h.servers[0].config.Readiness }},
+		"a node that keeps all":       {RouteAuto, RouteReplay, func(c *Config) { c.NeedsEveryBlock = true }},
+		"a follower with an upstream": {RouteSnapshot, RouteReplay, func(c *Config) { c.Signer, c.HasConfiguredUpstream = nil, true }},
+		"a promoted follower":         {RouteAuto, RouteAuto, func(c *Config) { c.HasConfiguredUpstream = true }},
+	} {
+		config := h.joiner.config
+		config.Route = test.configured
+		test.edit(&config)
+		require.Equal(t, test.expected, config.selectRoute(), name)
+	}
+}
