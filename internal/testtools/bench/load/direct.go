@@ -63,7 +63,7 @@ func (g *generator) sendDirectly(ctx context.Context, a arrival, transaction *ty
 // waitForRetry also waits while nonce is behind a gap. The gaps of a stream that has ended stay open, and
 // retries behind them would be load that the scenario does not schedule. It returns false if ctx has ended.
 func (g *generator) waitForRetry(ctx context.Context, account int, nonce uint64) bool {
-	for concurrency.Sleep(ctx, directRetryDelay) {
+	for delay := directRetryDelay; concurrency.Sleep(ctx, delay); delay = min(2*delay, directAttemptTimeout) {
 		if !g.nonces.hasGapBelow(account, nonce) {
 			return true
 		}

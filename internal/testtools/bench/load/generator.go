@@ -69,9 +69,6 @@ type generator struct {
 	Config
 	supply *supply
 	nonces nonceTable
-	// buildSlots parks the requests that wait for a core. As runnable goroutines, thousands of them
-	// would delay the rest of the process, such as its monitor, by seconds.
-	buildSlots chan struct{}
 	// streamClients has an element for each stream.
 	streamClients []streamClients
 	stockClients  []*client.Client
@@ -87,10 +84,13 @@ type generator struct {
 	sampleChunks [][]Sample
 }
 
-// streamClients holds the connections of one stream, so that its requests queue behind those of no other.
+// streamClients holds the queues and connections of one stream, so that its requests wait behind those of no other.
 type streamClients struct {
 	// readNodes has its own connections, so that reads delay no submission. It is nil if the stream has no reads.
 	nodes, readNodes *client.MultiClient
+	// buildSlots parks the requests that wait for a core. As runnable goroutines, thousands of them
+	// would delay the rest of the process, such as its monitor, by seconds.
+	buildSlots chan struct{}
 }
 
 // connectStreams must be followed by closeClients, also after an error.
@@ -99,6 +99,7 @@ func (g *generator) connectStreams() (err error) {
 	g.streamClients = make([]streamClients, len(g.Plan.streams))
 	for index, stream := range g.Plan.streams {
 		clients := &g.streamClients[index]
+		clients.buildSlots = make(chan struct{}, process.CountCores())
 		clients.nodes, err = client.NewMultiClient(g.URLs, g.Verifier, connectionCount)
 		if err == nil && stream.hasReads() {
 			clients.readNodes, err = client.NewMultiClient(g.URLs, g.Verifier, connectionCount)
@@ -132,7 +133,6 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		return Result{}, err
 	}
 	g := &generator{Config: config, stockClients: stockClients, result: Result{ErrorCounts: make(map[string]int)}}
-	g.buildSlots = make(chan struct{}, process.CountCores())
 	if err := g.connectStreams(); err != nil {
 		g.closeClients()
 		return Result{}, err
@@ -222,8 +222,9 @@ func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) 
 }
 
 func (g *generator) buildTransaction(r *request, nonce uint64) (*types.Transaction, error) {
-	g.buildSlots <- struct{}{}
-	defer func() { <-g.buildSlots }()
+	slots := g.getClients(r.arrival).buildSlots
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	runtime.Gosched() // Every runnable goroutine precedes further load.
 	return r.buildTransaction(nonce, g.selectFees(r.arrival))
 }
