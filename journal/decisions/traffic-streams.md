@@ -72,7 +72,7 @@ The node had the old transaction path. These figures show that the bounds work, 
 - With seed 2 the machine was past its capacity, and the generator fell 70 s behind and never recovered. The report said so, and the figures from `bots` on are void. Reading the code found two contributors: all streams
   waited in one queue for a core, and each transaction behind a gap polled every 200 ms. Both are changed, but seed 3 shows that this is not enough.
 - **Open.** With seed 3 the generator fell 100 s behind, and ended 135 s after the drain, while other tests ran on the same cores. The monitor saw no block for 11 s and then for 167 s, so `blocks_continue`,
-  `pin_freshness` and `read_freshness` failed, as did the evidence of both faults. The likely cause is the starved `pinbench` process, which also runs the monitor and resumes the validators of `slow_cpu`. That was not confirmed,
-  and a halt of the nodes is not excluded. Next: profile the generator with a backlog, and repeat the run with `--cores`.
+  `pin_freshness` and `read_freshness` failed, as did the evidence of both faults. The likely cause is the starved `pinbench` process, which also runs the monitor and resumes the validators of `slow_cpu`. A validator's log shows it current, at 10 blocks a second, late in
+  the longer gap, so the monitor missed blocks. The shorter gaps are unexplained. Next: profile the generator with a backlog, and repeat the run with `--cores`.
 - In `slow-machines`, the selected liar had no term during its fault, and the run failed for lack of evidence. The fault now also has `lead = true`. In a shortened run, that worked at half speed, but not when the only liar was
   the validator with the slow disk, probably because a handover waits for its vote in a finalization. So at 4 validators that fault can still lack its evidence.
