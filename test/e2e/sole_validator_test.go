@@ -13,12 +13,18 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
+// waitForPrunedPayloads waits for several rounds of deletion, because the status counts a block as pruned before the first.
+func (n *syncNetwork) waitForPrunedPayloads(index int) {
+	const blockCount = 300
+	n.waitUntil(index, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > blockCount })
+}
+
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
 	runInParallel(t)
 	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
 		config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = 512, 10*time.Millisecond
 	})
-	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > 0 })
+	n.waitForPrunedPayloads(0)
 	receipt := n.sendTransfer(0) // Its payload makes the pruning durable.
 	n.killValidator(0)
 	requireExit := func(expectedCause string) {
