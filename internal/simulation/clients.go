@@ -124,7 +124,7 @@ func (r *scenarioRun) selectEntry(next *request) *process {
 		position = r.clients.random.Uint64()
 	}
 	for ; ; position++ {
-		if h := r.hosts[position%uint64(len(r.hosts))]; h.process != nil && h.pausedUntil <= r.now && !h.isLiar() {
+		if h := r.hosts[position%uint64(len(r.hosts))]; r.isWorking(h) {
 			return h.process
 		}
 	}
@@ -134,7 +134,8 @@ func (r *scenarioRun) sendRequest(next *request) {
 	entry := r.selectEntry(next)
 	next.entry = entry
 	entry.runOnWorker(clientWorkers, func() {
-		if r.chargeTransactions(1, requestTime); next.entry == entry {
+		r.chargeTransactions(1, requestTime)
+		if next.entry == entry {
 			r.submitRequest(next)
 		}
 	})
@@ -191,7 +192,8 @@ func (r *scenarioRun) closeRequest(closed *request, err error) {
 		return
 	}
 	r.scheduleAfter(retryDelay, func() {
-		if r.clients.openCount--; !r.isNonceUsed(closed.Transaction) {
+		r.clients.openCount--
+		if !r.isNonceUsed(closed.Transaction) {
 			r.openRequest(&request{stream: closed.stream, isRetry: true, transaction: transaction{Transaction: closed.Transaction}}, record.Weight)
 		}
 	})

@@ -61,13 +61,14 @@ const (
 // processor divides the cores of a Machine equally among its busy workers and execution threads.
 type processor struct {
 	Machine
+	host  *host
 	pools [workerKindCount]workerPool
 	// executionThreads is the mean number of threads of the running blocks.
 	executionThreads float64
 }
 
-func newProcessor(machine Machine) *processor {
-	cpu := &processor{Machine: machine}
+func newProcessor(h *host, machine Machine) *processor {
+	cpu := &processor{Machine: machine, host: h}
 	workerCounts := [workerKindCount]int{peerWorkers: machine.CoreCount / 2, clientWorkers: machine.CoreCount, sendWorkers: machine.CoreCount}
 	for kind, count := range workerCounts {
 		cpu.pools[kind].busyUntil = make([]time.Duration, max(count, 1))
@@ -85,7 +86,7 @@ func (c *processor) computeSlowdown(now time.Duration, addedThreads float64) flo
 			}
 		}
 	}
-	return max(threads/float64(c.CoreCount), 1) / c.Speed
+	return max(threads/float64(c.CoreCount), 1) * max(c.host.slowdown, 1) / c.Speed
 }
 
 // job is the running call of a worker. Its state changes apply at once, and its messages leave after the time that it has used.
@@ -103,7 +104,8 @@ func (p *process) runOnWorker(kind workerKind, run func()) {
 		return
 	}
 	pool := &p.cpu.pools[kind]
-	if pool.queue = append(pool.queue, run); len(pool.queue) == 1 {
+	pool.queue = append(pool.queue, run)
+	if len(pool.queue) == 1 {
 		p.runQueuedJobs(pool)
 	}
 }

@@ -14,10 +14,11 @@ const (
 	drawnDuration     = 16 * time.Second
 	// missionShare is the part of the capacity that the mission load uses.
 	missionShare = 1.0 / 3
+	missionRate  = 3000
 )
 
 // DrawScenario returns the machines, load and faults of seed. Every 20th seed has 150 validators in three regions,
-// and transactions that each stand for one. In the others, a transaction stands for 8.
+// the mission's rate, and transactions that each stand for one. In the others, a transaction stands for 8.
 func DrawScenario(seed uint64) Scenario {
 	random := rand.New(rand.NewPCG(seed, 5))
 	c := Scenario{Seed: seed, Duration: drawnDuration, TransactionScale: 8, HasRegions: random.IntN(3) > 0}
@@ -28,12 +29,18 @@ func DrawScenario(seed uint64) Scenario {
 	}
 	c.Machines = drawMachines(random, validatorCount, coreCount)
 	capacity := c.ComputeCapacity() * GetBudgetRate()
-	c.Streams = []Stream{{Name: "users", To: c.Duration, Rate: capacity * missionShare, Tip: IdleTip, OutbidPercent: drawElement[int64](random, 0, 100)}}
-	for range random.IntN(3) {
+	users := Stream{Name: "users", To: c.Duration, Rate: capacity * missionShare, Tip: IdleTip, OutbidPercent: drawElement[int64](random, 0, 100)}
+	streamCount, faultCount := random.IntN(3), random.IntN(3)
+	if seed%largeSeedInterval == 0 {
+		users.Rate = missionRate
+	}
+	c.Streams = []Stream{users}
+	// No seed is without both.
+	for range max(streamCount, 1-faultCount) {
 		c.Streams = append(c.Streams, drawStream(random, capacity))
 	}
 	// The groups have f validators together.
-	for remaining, count := quorum.ComputeMaxFaulty(validatorCount), random.IntN(3); count > 0 && remaining > 0; count-- {
+	for remaining, count := quorum.ComputeMaxFaulty(validatorCount), faultCount; count > 0 && remaining > 0; count-- {
 		fault := drawFault(random, max(remaining/count, 1))
 		c.Faults, remaining = append(c.Faults, fault), remaining-fault.Count
 	}
@@ -42,15 +49,20 @@ func DrawScenario(seed uint64) Scenario {
 
 func drawMachines(random *rand.Rand, count, coreCount int) (machines []Machine) {
 	drawSpeed := drawElement(random,
-		func() float64 { return 1 },
-		func() float64 { return 0.7 },
-		func() float64 { return 0.6 + 0.6*random.Float64() },
-		func() float64 { return drawElement(random, 0.5, 1, 1) },
+		func(int) float64 { return 1 },
+		func(int) float64 { return 0.7 },
+		func(int) float64 { return 0.6 + 0.6*random.Float64() },
+		func(index int) float64 {
+			if index < quorum.ComputeMaxFaulty(count) {
+				return 0.5
+			}
+			return 1
+		},
 	)
-	for range count {
-		machines = append(machines, Machine{CoreCount: coreCount, Speed: drawSpeed()})
+	for index := range count {
+		machines = append(machines, Machine{CoreCount: coreCount, Speed: drawSpeed(index)})
 	}
-	return machines
+	return shuffleElements(random, machines)
 }
 
 func drawInterval(random *rand.Rand) (from, to time.Duration) {
@@ -84,6 +96,7 @@ func drawFault(random *rand.Rand, count int) Fault {
 	fault := drawElement(random,
 		Fault{Hangs: true},
 		Fault{Crashes: true},
+		Fault{Slowdown: drawElement(random, 2.0, 6.0)},
 		Fault{PayloadLies: CostlyPayloads, Lie: drawElement(random, NoLie, SelectiveCollector)},
 		Fault{PayloadLies: drawPayloadLie()},
 		Fault{PayloadLies: 1 + PayloadLies(random.IntN(int(allPayloadLies)))},

@@ -118,7 +118,8 @@ func (p *process) runSlice(run *blockRun, finish func()) {
 	p.host.cpuTime += time.Duration(float64(slice) * run.threads)
 	p.runAfter(delay, func(p *process) {
 		p.cpu.executionThreads -= run.threads
-		if run.remaining -= slice; run.remaining == 0 || run.isCanceled {
+		run.remaining -= slice
+		if run.remaining == 0 || run.isCanceled {
 			finish()
 		} else {
 			p.runSlice(run, finish)

@@ -36,6 +36,8 @@ type host struct {
 	isVoteLossExposed bool
 
 	extraSyncTime, pausedUntil, uplinkIdleAt, downlinkIdleAt time.Duration
+	// slowdown is Fault.Slowdown.
+	slowdown float64
 	// cpuTime sums what the host was charged, at speed 1.
 	cpuTime time.Duration
 	// clockOffset affects the timestamps of payloads, and no timer.
@@ -98,7 +100,7 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 	}
 	p.self = p.findIndex(h.key)
 	if s.config.Machines != nil {
-		p.cpu = newProcessor(s.config.Machines[h.key])
+		p.cpu = newProcessor(h, s.config.Machines[h.key])
 	}
 	h.process, h.index = p, p.self
 	s.writeTrace("%s starts at height %d", h, h.disk.getHeight())

@@ -71,7 +71,8 @@ func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timesta
 func truncateToLimits(selected [][]byte, limits protocol.BlockLimits) [][]byte {
 	var byteCount uint64
 	for index, raw := range selected {
-		if byteCount += uint64(len(raw)); byteCount > limits.TransactionBytes || uint64(index) == limits.TransactionCount {
+		byteCount += uint64(len(raw))
+		if byteCount > limits.TransactionBytes || uint64(index) == limits.TransactionCount {
 			return selected[:index]
 		}
 	}

@@ -33,13 +33,13 @@ type Scenario struct {
 	Machines []Machine
 	// HasRegions selects GetRegionDelay. Otherwise each link takes 0.5 ms.
 	HasRegions bool
-	// BlockInterval, RulesVersion, TransactionScale and NewPath have the defaults of a node and of Config.
-	BlockInterval    time.Duration
-	RulesVersion     uint32
-	TransactionScale int
-	NewPath          transactionpath.Constructor
-	Duration         time.Duration
-	Streams          []Stream
+	// BlockInterval, TermDuration, RulesVersion, TransactionScale and NewPath have the defaults of a node and of Config.
+	BlockInterval, TermDuration time.Duration
+	RulesVersion                uint32
+	TransactionScale            int
+	NewPath                     transactionpath.Constructor
+	Duration                    time.Duration
+	Streams                     []Stream
 	// At most f validators may be in Faults at a time.
 	Faults []Fault
 	Trace  io.Writer
@@ -48,12 +48,17 @@ type Scenario struct {
 // Fault applies to a group of validators from From to To. Their clients fail over.
 type Fault struct {
 	From, To time.Duration
-	// The group has the first LeaderCount validators of the leader order at From, those of Indexes, and random others up to Count.
-	Count, LeaderCount int
-	Indexes            []quorum.ValidatorIndex
+	// The group has LeaderCount validators of the leader order at From after the first SkippedLeaderCount, those of Indexes,
+	// and random others up to Count.
+	Count, LeaderCount, SkippedLeaderCount int
+	Indexes                                []quorum.ValidatorIndex
+	// ElectedCount of the Count are the leaders of the next terms, whoever they turn out to be. That fixes an unlucky leader order for every seed.
+	ElectedCount int
 	// Hangs stops the validators without closing their links. Crashes closes them, and restarts the validators at To.
 	Hangs, Crashes bool
-	PayloadLies    PayloadLies
+	// Slowdown, unless zero, divides the speed of the machines.
+	Slowdown    float64
+	PayloadLies PayloadLies
 	// PoolLies has at most one element, to which PoolDelay belongs.
 	PoolLies  []PoolLie
 	PoolDelay time.Duration
@@ -126,7 +131,7 @@ func (c Scenario) buildConfig() Config {
 		Settings: leadership.DefaultSettings(), MaxDirectBytes: 3 << 20, TransactionScale: scale, PayloadScale: missionPayloadScale * scale,
 		GetDelay: func(_, _ quorum.ValidatorIndex) time.Duration { return 500 * time.Microsecond }, SyncTime: 5 * time.Millisecond,
 	}
-	config.BlockInterval = cmp.Or(c.BlockInterval, config.BlockInterval)
+	config.BlockInterval, config.TermDuration = cmp.Or(c.BlockInterval, config.BlockInterval), cmp.Or(c.TermDuration, config.TermDuration)
 	if c.HasRegions {
 		config.GetDelay = func(from, to quorum.ValidatorIndex) time.Duration { return GetRegionDelay(len(c.Machines), from, to) }
 		config.Jitter = 5 * time.Millisecond
@@ -145,26 +150,47 @@ func (r *scenarioRun) measureCores() (median, highest float64) {
 	return cores[len(cores)/2], cores[len(cores)-1]
 }
 
-func (r *scenarioRun) selectGroup(fault Fault) (group []*host) {
-	candidates := slices.Concat(r.GetLeaders().Leaders[:fault.LeaderCount], fault.Indexes)
-	count := max(fault.Count, len(candidates))
+// isWorking reports whether h runs at its own speed and is honest.
+func (r *scenarioRun) isWorking(h *host) bool {
+	return h.process != nil && h.pausedUntil <= r.now && h.slowdown == 0 && !h.isLiar()
+}
+
+func (r *scenarioRun) startFault(fault Fault) {
+	var group []*host
+	candidates := slices.Concat(r.GetLeaders().Leaders[fault.SkippedLeaderCount:][:fault.LeaderCount], fault.Indexes)
+	count := max(fault.Count-fault.ElectedCount, len(candidates))
 	for _, index := range r.faultRandom.Perm(len(r.hosts)) {
 		candidates = append(candidates, quorum.ValidatorIndex(index))
 	}
 	for _, index := range candidates {
-		if h := r.hosts[index]; len(group) < count && !slices.Contains(group, h) && h.process != nil && h.pausedUntil <= r.now && !h.isLiar() {
+		if h := r.hosts[index]; len(group) < count && !slices.Contains(group, h) && r.isWorking(h) {
 			group = append(group, h)
 		}
 	}
-	return group
+	r.applyFault(fault, group...)
+	if fault.ElectedCount > 0 {
+		r.faultNextLeaders(fault, len(r.observer.terms)+fault.ElectedCount)
+	}
 }
 
-func (r *scenarioRun) startFault(fault Fault) {
-	group := r.selectGroup(fault)
+// faultNextLeaders applies fault to each leader until lastTermCount terms have started.
+func (r *scenarioRun) faultNextLeaders(fault Fault, lastTermCount int) {
+	const pollInterval = time.Millisecond
+	terms := r.observer.terms
+	if len(terms) > lastTermCount || r.getElapsed() >= fault.To {
+		return
+	}
+	if leader := r.hosts[terms[len(terms)-1].leader]; r.isWorking(leader) {
+		r.applyFault(fault, leader)
+	}
+	r.scheduleAfter(pollInterval, func() { r.faultNextLeaders(fault, lastTermCount) })
+}
+
+func (r *scenarioRun) applyFault(fault Fault, group ...*host) {
 	r.failOver(group)
 	for _, h := range group {
 		r.writeTrace("%s gets the fault %+v", h, fault)
-		r.faultTimes[h], h.payloadLies = append(r.faultTimes[h], fault), fault.PayloadLies
+		r.faultTimes[h], h.payloadLies, h.slowdown = append(r.faultTimes[h], fault), fault.PayloadLies, fault.Slowdown
 		r.SetLie(h.index, fault.Lie)
 		for _, lie := range fault.PoolLies {
 			r.SetPoolLie(h.index, lie, fault.PoolDelay)
@@ -179,9 +205,9 @@ func (r *scenarioRun) startFault(fault Fault) {
 			r.crashHost(h)
 		}
 	}
-	r.scheduleAfter(fault.To-fault.From, func() {
+	r.scheduleAfter(fault.To-r.getElapsed(), func() {
 		for _, h := range group {
-			h.lie, h.payloadLies, h.poolLiar = NoLie, 0, nil
+			h.lie, h.payloadLies, h.poolLiar, h.slowdown = NoLie, 0, nil, 0
 			if fault.Crashes {
 				r.startHost(h)
 				r.connectHost(h)

@@ -168,7 +168,8 @@ func (s *Simulation) submitTransaction(entries []*host, hasPriority bool) (err e
 	entry := entries[rand.NewPCG(s.config.Seed, spec.Sender).Uint64()%uint64(len(entries))].process
 	next := &transaction{Transaction: spec, entry: entry, submittedAt: s.now}
 	s.signTransaction(next)
-	if err = entry.acceptTransaction(next); err == nil {
+	err = entry.acceptTransaction(next)
+	if err == nil {
 		w.nonces[spec.Sender]++
 		w.submitted = append(w.submitted, next)
 	}
@@ -212,7 +213,8 @@ func (s *Simulation) signTransaction(next *transaction) {
 }
 
 func (p *process) acceptTransaction(next *transaction) (err error) {
-	if next.submission, err = p.path.SubmitTransaction(next.raw); err == nil {
+	next.submission, err = p.path.SubmitTransaction(next.raw)
+	if err == nil {
 		p.pending = append(p.pending, next)
 	}
 	return err
@@ -232,7 +234,8 @@ func (p *process) answerClients() {
 		} else if isFound {
 			pending.latency, err = p.now-pending.submittedAt, nil
 		}
-		if pending.isAnswered = true; pending.observeAnswer != nil {
+		pending.isAnswered = true
+		if pending.observeAnswer != nil {
 			pending.observeAnswer(err)
 		}
 		return true

@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	isMeasuring    = flag.Bool("measure", false, "run TestMeasureLatency, which prints simulated figures")
+	isMeasuring    = flag.Bool("measure", false, "run the tests that print simulated figures, and TestPathCasesNoticeDisabledMechanisms")
 	blockInterval  = flag.Duration("interval", 100*time.Millisecond, "block interval of the simulated regions")
 	maxDirectBytes = flag.Int("direct-bytes", 3<<20, "largest total upload of a leader that is not coded")
 )

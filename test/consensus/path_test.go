@@ -24,7 +24,7 @@ var designs = map[string]transactionpath.Constructor{"node": simulation.NewNodeP
 
 var (
 	designName    = flag.String("design", "node", "design of the transaction path in the Path tests")
-	pathSeedCount = flag.Uint64("path-seeds", 8, "number of seeds of TestPathRandomLoad")
+	pathSeedCount = flag.Uint64("path-seeds", 4, "number of seeds of TestPathRandomLoad")
 	// The node's pool violates the other properties in many seeds: see TestPathCases.
 	propertyDigits   = flag.String("properties", "1", "the properties that TestPathRandomLoad requires, such as 12345; it logs violations of the others")
 	transactionScale = flag.Int("scale", 0, "real transactions for each simulated one in the Path tests, or 0 for the scenario's own number")

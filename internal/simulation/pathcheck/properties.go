@@ -165,7 +165,8 @@ func (c *checker) listWaits() (waits []wait) {
 		if s.Outcome == Refused || s.Outcome == Unknown {
 			next.end = min(next.end, s.AnsweredAt)
 		}
-		if previous = next; next.end-next.start >= maxWait && !s.IsEntrySlow {
+		previous = next
+		if next.end-next.start >= maxWait && !s.IsEntrySlow {
 			waits = append(waits, next)
 		}
 	}
@@ -204,13 +205,13 @@ func (c *checker) checkTerms() error {
 }
 
 func (c *checker) checkRefusals() error {
-	var fullUntil time.Duration
+	// isFull is keyed by the multiples of checkStep.
 	isFull := make(map[time.Duration]bool)
 	for _, block := range c.Blocks {
 		if c.measureUse(interval{block.ExecutedAt - time.Second, block.ExecutedAt + 1}, 0) >= fullShare {
 			// An entry node can execute a block before f+1 validators have.
-			for fullUntil = max(fullUntil, block.FinalizedAt.Truncate(checkStep)); fullUntil < block.ExecutedAt+roomMemory-time.Second; fullUntil += checkStep {
-				isFull[fullUntil] = true
+			for at := block.FinalizedAt.Truncate(checkStep); at < block.ExecutedAt+roomMemory-time.Second; at += checkStep {
+				isFull[at] = true
 			}
 		}
 	}

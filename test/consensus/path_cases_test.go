@@ -1,0 +1,283 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+	"github.com/pinchain/pinchain/internal/simulation"
+	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+type (
+	scenario = simulation.Scenario
+	stream   = simulation.Stream
+	fault    = simulation.Fault
+)
+
+const (
+	second  = time.Second
+	idleTip = simulation.IdleTip
+)
+
+// pathCase is a scenario in which all five properties must hold.
+type pathCase struct {
+	scenario
+	// check, unless nil, adds the requirements of the case.
+	check func(testing.TB, simulation.Result)
+	// knownFailure, unless empty, matches each way in which the node's pool fails the case.
+	knownFailure string
+	// extraSeedCount adds seeds to a case whose failure depends on the leader order.
+	extraSeedCount uint64
+}
+
+func repeatMachine(count, coreCount int, speed float64) []simulation.Machine {
+	return slices.Repeat([]simulation.Machine{{CoreCount: coreCount, Speed: speed}}, count)
+}
+
+// drawClusterMachines returns VMs of 4 cores, whose speeds differ by up to 2x.
+func drawClusterMachines(count int) (machines []simulation.Machine) {
+	random := rand.New(rand.NewPCG(*firstSeed, 0))
+	for range count {
+		machines = append(machines, simulation.Machine{CoreCount: 4, Speed: 0.6 + 0.3*(random.Float64()+random.Float64())})
+	}
+	return machines
+}
+
+// newUsers returns the mission load, at the suggested tip.
+func newUsers(duration time.Duration) stream {
+	return stream{Name: "users", To: duration, Rate: missionRate, Tip: idleTip, OutbidPercent: 100}
+}
+
+func newBots(from, to time.Duration) stream {
+	return stream{Name: "bots", From: from, To: to, Rate: 22_000, SenderCount: 10, Tip: 10 * idleTip, OutbidPercent: 200}
+}
+
+// newMission returns 10 validators in three regions with the mission load, the other streams and faults.
+func newMission(duration time.Duration, streams []stream, faults ...fault) scenario {
+	return scenario{
+		Machines: repeatMachine(smallValidatorCount, 4, 1), HasRegions: true, TransactionScale: 8,
+		Duration: duration, Streams: append([]stream{newUsers(duration)}, streams...), Faults: faults,
+	}
+}
+
+func editScenario(edited scenario, edit func(*scenario)) scenario {
+	edit(&edited)
+	return edited
+}
+
+// newLiars returns f of 10 validators, among them the leader and its successor.
+func newLiars(to time.Duration, lies simulation.PayloadLies) fault {
+	return fault{From: 2 * second, To: to, Count: 3, LeaderCount: 2, PayloadLies: lies}
+}
+
+// requireP99 bounds the latency of one stream from start to the end of the load. A failed transaction counts as infinite.
+func requireP99(name string, start, limit time.Duration) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		if window := result.MeasureWindow(start, result.Duration, name); window.P99 > limit || window.P99 == 0 {
+			t.Errorf("the p99 of %s exceeds %s in %s", name, limit, window)
+		}
+	}
+}
+
+func requireMinimumBaseFee(t testing.TB, result simulation.Result) {
+	for _, block := range result.Blocks {
+		if minimum := protocol.GetCurrentRules().MinBaseFee; block.BaseFee > int64(minimum)*11/10 {
+			t.Errorf("the base fee is %d at %s, expected about %d", block.BaseFee, block.FinalizedAt, minimum)
+			return
+		}
+	}
+}
+
+// requireNoMintedBudget allows the budget that can be saved, and one overdraft.
+func requireNoMintedBudget(t testing.TB, result simulation.Result) {
+	var work time.Duration
+	for _, block := range result.Blocks {
+		for _, paid := range block.Transactions {
+			work += paid.Work
+		}
+		if work > block.FinalizedAt+second {
+			t.Errorf("the blocks up to %s hold the budget of %s", block.FinalizedAt, work)
+			return
+		}
+	}
+}
+
+func requireSuccessionMemory(t testing.TB, result simulation.Result) {
+	hasLed := make(map[int]bool)
+	for _, term := range result.Terms {
+		if term.IsFaulty && hasLed[term.Leader] {
+			t.Errorf("the replaced validator %d leads again at %s", term.Leader, term.StartedAt)
+			return
+		}
+		hasLed[term.Leader] = term.IsFaulty && !term.IsHandover
+	}
+	if window := result.MeasureWindow(0, result.Duration); window.MaxBlockGap > 5*second {
+		t.Errorf("the longest block gap exceeds 5 s in %s", window)
+	}
+}
+
+func newRollingRestart(rulesVersion uint32) pathCase {
+	var restarts []fault
+	for index := range time.Duration(4) {
+		restarts = append(restarts, fault{From: (1 + 3*index) * second, To: (2 + 3*index) * second, LeaderCount: 1, Crashes: true})
+	}
+	return pathCase{
+		scenario: editScenario(newMission(12*second, nil, restarts...), func(c *scenario) { c.RulesVersion = rulesVersion }),
+		check:    requireP99("users", 0, 4*second),
+	}
+}
+
+func newRepeatedOverloads() scenario {
+	c := scenario{Machines: repeatMachine(smallValidatorCount, 2, 0.8), HasRegions: true, TransactionScale: 8, Duration: 48 * second}
+	c.Streams = []stream{
+		{Name: "users", To: c.Duration, Rate: 1000, Tip: idleTip},
+		{Name: "highest tips", To: c.Duration, Rate: 100, Tip: 100 * idleTip, SenderCount: 100_000},
+	}
+	for start := 2 * second; start < c.Duration; start += 16 * second {
+		c.Streams = append(c.Streams, stream{Name: "overload", From: start, To: start + 10*second, Rate: 7000, Tip: idleTip})
+		c.Faults = append(c.Faults, fault{From: start + 3*second, To: start + 8*second, LeaderCount: 2, Hangs: true})
+	}
+	return c
+}
+
+// listPathCases has basic loads and faults, two failures of real machines, and by their numbers the cases of
+// journal/decisions/transaction-path-review.md.
+func listPathCases() map[string]pathCase {
+	regionB := []quorum.ValidatorIndex{5, 6, 7}
+	overload := stream{Name: "overload", From: second, To: 10 * second, Rate: 15_000, Tip: idleTip}
+	highestTips := stream{Name: "highest tips", To: 10 * second, Rate: 200, Tip: 100 * idleTip, SenderCount: 100_000}
+	heavyWork := protocol.Work{Total: 3_570_000, Serial: 680_000, Bytes: 1530}
+	return map[string]pathCase{
+		"healthy": {scenario: newMission(4*second, nil), check: requireP99("users", 0, 450*time.Millisecond)},
+		"burst": {
+			scenario: newMission(6*second, []stream{{Name: "burst", From: second, BurstSize: 6000, SenderCount: 1_000_000, Tip: idleTip}}),
+			check:    requireP99("burst", 0, 2*second),
+		},
+		"overload": {
+			scenario: newMission(10*second, []stream{overload, highestTips}), check: requireP99("highest tips", 0, 2*second),
+		},
+		"overload on slow machines": {
+			scenario: editScenario(newMission(10*second, []stream{{Name: "overload", From: second, To: 10 * second, Rate: 6000, Tip: idleTip}, highestTips}), func(c *scenario) {
+				c.Machines = repeatMachine(smallValidatorCount, 4, 0.55)
+			}),
+			check: requireP99("highest tips", 0, 2*second),
+		},
+		"one key outbids everyone": {
+			scenario: editScenario(newMission(8*second, []stream{
+				{Name: "hot key", From: second, To: 8 * second, Rate: 120, SenderCount: 1, Tip: 1000 * idleTip, Work: heavyWork, Callee: 1},
+			}), func(c *scenario) { c.Streams[0].OutbidPercent = 0 }),
+			check: requireP99("users", 0, 1500*time.Millisecond),
+		},
+		"one leader slows down": {
+			scenario: newMission(12*second, nil, fault{From: second, To: 12 * second, LeaderCount: 1, Slowdown: 5}), check: requireP99("users", 0, 4*second),
+		},
+		"successor is far behind": {
+			scenario: newMission(14*second, nil,
+				fault{To: 14 * second, SkippedLeaderCount: 1, LeaderCount: 1, Slowdown: 5}, fault{From: 9 * second, To: 14 * second, LeaderCount: 1, Crashes: true}),
+			check: requireP99("users", 0, 1500*time.Millisecond),
+		},
+		"costly leader": {
+			scenario: newMission(10*second, nil, fault{From: second, To: 10 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), check: requireP99("users", 0, 4*second),
+		},
+		"costly leader on slow cores": {
+			scenario: editScenario(newMission(16*second, nil, fault{From: second, To: 16 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
+				c.Machines, c.Streams[0].Rate = repeatMachine(smallValidatorCount, 8, 0.25), 800
+			}),
+			check: requireP99("users", 0, 8*second), knownFailure: "property 3", extraSeedCount: 1,
+		},
+		"three censoring leaders": {
+			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
+		},
+		"49 costly liars of 150": {
+			scenario: scenario{
+				Machines: drawClusterMachines(validatorCount), HasRegions: true, TransactionScale: 8, Duration: 20 * second, Streams: []stream{newUsers(20 * second)},
+				Faults: []fault{{From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector}},
+			},
+			check: requireP99("users", 2*second, 4*second), knownFailure: "property [2-4]|p99 of users",
+		},
+		"repeated overloads and leader failures on 2 cores": {
+			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property [2-5]|p99 of highest tips",
+		},
+
+		"1 junk raises no base fee": {scenario: newMission(8*second, nil, newLiars(8*second, simulation.JunkPayloads)), check: requireMinimumBaseFee},
+		"2 nonce chains in full blocks with wrong estimates": {scenario: newMission(10*second, []stream{
+			{Name: "chains", From: second, To: 10 * second, Rate: 8000, BurstSize: 200, IsChain: true, SenderCount: 10, Tip: 2 * idleTip},
+			{Name: "heavy", From: second, To: 10 * second, Rate: 30, SenderCount: 4, Tip: 2 * idleTip, Work: heavyWork},
+		}), knownFailure: "property 5"},
+		"3 tipless costly transactions beside high tips": {
+			scenario: newMission(10*second, []stream{{Name: "costly", From: second, To: 10 * second, Rate: 6, Work: simulation.CostliestWork, Callee: 1}}),
+			check:    requireP99("users", 0, 1500*time.Millisecond),
+		},
+		"3 bots with low estimates": {scenario: newMission(10*second, []stream{
+			{Name: "bots", From: second, To: 10 * second, Rate: 200, SenderCount: 10, Tip: 10 * idleTip, OutbidPercent: 200, Work: heavyWork},
+		}), knownFailure: "property 5: .* crowded"},
+		"4 censorship with slow timestamps": {
+			scenario: newMission(12*second, nil, newLiars(12*second, simulation.Censorship|simulation.SlowTimestamps)), check: requireP99("users", 0, 4*second),
+		},
+		"4 slow timestamps": {scenario: newMission(12*second, nil, newLiars(12*second, simulation.SlowTimestamps)), check: requireP99("users", 0, 4*second)},
+		"4 fast blocks mint no budget": {
+			scenario: newMission(10*second, []stream{overload}, newLiars(10*second, simulation.FastBlocks)), check: requireNoMintedBudget,
+		},
+		"5 bots outbid everyone": {
+			scenario: newMission(8*second, []stream{newBots(second, 8*second)}),
+			check:    requireP99("users", 0, 1500*time.Millisecond), knownFailure: "property [35]|p99 of users",
+		},
+		"5 backlog of an outage": {
+			scenario: newMission(10*second, []stream{{Name: "more users", To: 10 * second, Rate: 1400, Tip: idleTip}}, fault{From: 2 * second, To: 10 * second, LeaderCount: 3, Hangs: true}),
+			check:    requireP99("users", 0, 4*second),
+		},
+		"5 leaders hang while bots outbid everyone": {
+			scenario: newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true}),
+			check:    requireP99("users", 0, 4*second), knownFailure: "property [235]|p99 of users",
+		},
+		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
+			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
+		}), knownFailure: "property [235]", extraSeedCount: 1},
+		"7 the best placed region lies": {
+			scenario: editScenario(newMission(24*second, nil, fault{To: 24 * second, Indexes: regionB, PayloadLies: simulation.Censorship}), func(c *scenario) {
+				c.TermDuration, c.Streams[0].Rate = 2*second, 500
+			}),
+			check: requireSuccessionMemory, knownFailure: "leads again", extraSeedCount: 2,
+		},
+		"8 rolling restart under rules version 2": newRollingRestart(2),
+		"8 rolling restart under rules version 3": newRollingRestart(3),
+		"9 entry nodes crash and frame the leader in an overload": {scenario: newMission(10*second, []stream{overload},
+			fault{From: second, To: 10 * second, Count: 2, PoolLies: []simulation.PoolLie{simulation.FrameLeader}},
+			fault{From: 4 * second, To: 6 * second, Count: 1, Crashes: true},
+		)},
+	}
+}
+
+func TestPathCases(t *testing.T) {
+	for name, test := range listPathCases() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var results []simulation.Result
+			for test.Seed = *firstSeed; test.Seed <= *firstSeed+test.extraSeedCount; test.Seed++ {
+				results = append(results, runScenario(t, test.scenario))
+			}
+			checkResults := func(t testing.TB) {
+				for index, result := range results {
+					for _, property := range pathcheck.ListProperties() {
+						if err := result.Check(property); err != nil {
+							t.Errorf("seed %d violates %v", *firstSeed+uint64(index), err)
+						}
+					}
+					if test.check != nil {
+						test.check(t, result)
+					}
+				}
+			}
+			if test.knownFailure != "" && *designName == "node" {
+				knownbug.ExpectFailure(t, test.knownFailure, checkResults)
+			} else {
+				checkResults(t)
+			}
+		})
+	}
+}
