@@ -39,6 +39,9 @@ func TestCurrentValidatorsProveAReceiptWhoseCertificatesAreLost(t *testing.T) {
 	require.Equal(t, old.BlockHash, n.sendTransfer(0).BlockHash, "block of the resent transaction")
 	n.nonce = nextNonce
 
+	// No validator can sign the lost certificates of epoch 0 again.
+	require.Contains(t, n.giveUpMissingHistory(0).Sync.History.GivenUp, "certificates:1-")
+
 	// The node has cached the proof of epoch 1.
 	require.NoError(t, n.signChange(netchange.Edits{}, 1, 0)(t.Context()))
 	n.requireValidators(0)
