@@ -41,3 +41,5 @@ Clients with one endpoint cannot move, and each refusal counts as an infinite la
 
 The mempool no longer checks the lag. `MultiClient` reads `late` from the status of each node that it uses, twice a second, and so avoids one at most 0.5 s later than before.
 A request parameter that asks for the refusal would have no delay. It was rejected, because every node and test double would need the new signature for the same effect.
+
+[Reads now wait for the voted heights of a quorum](read-confirmation.md), which also replaced the followers' bound on a block's age.

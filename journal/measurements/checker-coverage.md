@@ -21,6 +21,7 @@ A review of the other excuses found these.
 | Every fall of the executed height after a corrupt index | The node finds the damage once. | One fall. |
 | A failed poll restarted the age of a served block | A pause causes failed polls. | Only a restart does. |
 | The age of a block counted from the node's first report | An old block that is new to the node was fresh. | It also counts from the time at which the next block was final anywhere. |
+| Any answer could omit a block for 10 s | A read could miss a transaction whose receipt a client had just verified. | A lookup or probe must [cover every earlier receipt](../decisions/read-confirmation.md), also at the follower of a liar. Receipts from another host count after 1 s. |
 | A sender's first nonce could be any | A lost first transaction was invisible. | It must be 0. |
 | `convergence` skipped a fault that ended after the last poll | The validator had been repaired. | Only a fault without a repair is skipped. |
 
@@ -59,7 +60,7 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | Strict form | Test | State |
 |---|---|---|
 | Six censoring leaders miss the deadline at half of the capacity | `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity` | Passes. |
-| One outbidding wallet hardly delays users at 30% load | `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` | Expected failure: 1.32 s against a limit of 1 s. |
+| One outbidding wallet hardly delays users at 30% load | `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` | Passes since [its fix](../bugs/transactions/one-wallet-outbids-all.md). It had failed with 1.32 s against a limit of 1 s. |
 | A repaired sender of `extreme_messages` needs no restart | `failover.toml` | Passes. |
 | Superfinality and agreement hold under each lie, for users without a tip | `TestHonestValidatorsTolerateEachLie` | Passes. In three runs, no lie needed a second term. |
 | 30 s of `extreme_messages` beside forged votes; 45 s of invalid proposals | `lying-leaders.toml` | See [its runs](../bugs/consensus/lying-leaders-miss-bounds.md). |
@@ -77,8 +78,8 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | An older offer is not sent after its replacement | `TestOlderOfferIsNotSentAfterItsReplacement` | Passes. |
 | Each planted consensus bug is caught within the seeds that the real code gets | `TestPlantedBugsAreCaught` | Passes: both now get 999. |
 | The first term under each consensus lie has the expected outcome | `TestHonestLeaderKeepsItsFirstTermBesideEachLiar`, `TestFirstTermOfALyingLeaderEndsWithTheExpectedCause` | Pass in the simulator. They fail if a validator joins a single complaint, or ignores an invalid proposal. |
-| A validator loses power directly after the first blocks | `TestEngineSurvivesDiskLossAndFullRestart` | Passes without the added wait, with keys that start as unused. |
-| A validator with an emptied disk votes while another is down | `TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown` | Expected failure. Of its two peers one may lie and the other may have been cut off, so their replies cannot bound its lost votes. The test also requires blocks once the third returns. |
+| A validator loses power directly after the first blocks | `TestEngineSurvivesDiskLossAndFullRestart` | Passes without a wait before the first power loss, with keys that start as unused. It still waits for the recovery of the emptied validator before it stops another: see the next row. |
+| A validator with an emptied disk votes while another is down | `TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown` | No longer an expected failure, and no longer this form: the test requires that it does *not* vote. Of its two peers one may lie and the other may have been cut off, so their replies cannot bound its lost votes. It also requires blocks once the third returns. |
 | The wait for a header has its own timeout | `TestHeadersAreFollowedWhileIndexingIsSuspended` | Passes. |
 | f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Expected failure: see below. |
 

@@ -12,3 +12,5 @@ An upstream of 171c36d checks only its lease, which the order of the upgrade exc
 **Cost.** The refusal waits for the lag of the upstream.
 
 **Test.** `TestLaggingValidatorAndItsFollowerConfirmOnlyTheHeightOfAQuorum`, on real links. It replaces an expected failure in package `rpc`, whose mock contained the defect. `TestFollowerWithASlowClockAnswersOnlyAtAConfirmedHeight` checks a read and a refusal through RPC. The case was not run on separate processes.
+
+**Later.** [Reads now wait for the voted heights of a quorum](../../decisions/read-confirmation.md), which made the wait for a later timestamp unnecessary.

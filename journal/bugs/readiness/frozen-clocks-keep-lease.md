@@ -35,3 +35,5 @@ A lagging node holds a read for its lag. A node without a quorum fails these rea
 
 **Tests.** `TestUnconfirmedNodeAnswersOnlyImmutableReads`, `TestRequestAfterAPauseWithStoppedClocksNeedsALaterRound` and `internal/node/checkpoint/upstream_test.go`.
 The tester's script now gets the latest block and the receipt. A follower returned the latest block after such a pause too.
+
+**Later.** Certified heights did not cover every receipt. [Reads now wait for the voted heights of a quorum](../../decisions/read-confirmation.md), in one kind of round.
