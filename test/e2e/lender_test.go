@@ -109,6 +109,8 @@ func TestVerifyRejectsASecondHistoryThatOldKeysAnchorLater(t *testing.T) {
 	defer func() { require.NoError(t, syscall.Kill(honest.childPIDs[0], syscall.SIGCONT)) }()
 	directory, relative := t.TempDir(), layout.Directory(".")
 	paths := []string{relative.GenesisPath(), relative.CustodianKeyPath(), filepath.Join(relative.ValidatorDirectory(0), node.DefaultConfig().KeyFile)}
+	configPath := filepath.Join(relative.ValidatorDirectory(0), "node.toml")
+	paths = append(paths, configPath)
 	for _, name := range devnet.AccountNames {
 		paths = append(paths, relative.AccountKeyPath(name))
 	}
@@ -116,6 +118,7 @@ func TestVerifyRejectsASecondHistoryThatOldKeysAnchorLater(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Join(directory, filepath.Dir(path)), 0o700))
 		require.NoError(t, os.Link(filepath.Join(string(honest.directory), path), filepath.Join(directory, path)))
 	}
+	runProgram(t, "pinchain", "recover", "start-new-chain", "--config", filepath.Join(directory, configPath))
 	forged := startDevnet(t, directory, "--external-peer", strings.Join(endpoints.ExternalPeers, ","))
 	waitForStatus(t, forged.dialValidator(0), func(status pinapi.NodeStatus) bool { return status.SuperfinalHeight > 0 })
 	// Until the second history reaches the first anchor's height, the refusal names a missing block.
