@@ -74,7 +74,7 @@ func (o *operator) waitForEpoch(epoch uint32) pinapi.NodeStatus {
 func (o *operator) restartNode() {
 	process.Stop(o.node)
 	o.startNode()
-	o.dialReadyNode()
+	waitForStatus(o.t, o.dialReadyNode(), func(status pinapi.NodeStatus) bool { return !status.Sync.Voting.IsWithheld() })
 }
 
 func (o *operator) sendTransfer(key *ecdsa.PrivateKey, nonce uint64) *types.Receipt {
