@@ -52,11 +52,6 @@ type PeerConfig struct {
 type ConsensusConfig struct {
 	BlockInterval configfile.Duration `toml:"block_interval" comment:"The target time between two proposals. Use one value on all validators."`
 	TermDuration  configfile.Duration `toml:"term_duration"  comment:"The time after which a working leader is replaced. Use one value on all validators."`
-	ExtraTimeout  configfile.Duration `toml:"extra_timeout,omitempty" comment:"Further time before a slow leader is replaced. Use one value on all validators."`
-}
-
-func (c ConsensusConfig) convertToSettings() leadership.Settings {
-	return leadership.Settings{BlockInterval: c.BlockInterval.Duration, TermDuration: c.TermDuration.Duration, ExtraTimeout: c.ExtraTimeout.Duration}
 }
 
 // ExternalConfig configures the observer.
@@ -133,8 +128,6 @@ func (c Config) validate() error {
 		return fmt.Errorf("consensus.block_interval is %s, expected a positive duration", c.Consensus.BlockInterval)
 	case c.Consensus.TermDuration.Duration <= 0:
 		return fmt.Errorf("consensus.term_duration is %s, expected a positive duration", c.Consensus.TermDuration)
-	case c.Consensus.ExtraTimeout.Duration < 0:
-		return fmt.Errorf("consensus.extra_timeout is %s, expected at least 0s", c.Consensus.ExtraTimeout)
 	case c.isFollower() && c.Sync.Route == statesync.RouteSnapshot:
 		return errors.New(`sync.route is "snapshot", but a follower can only replay`)
 	case len(c.External.Peers) == 0:

@@ -37,3 +37,9 @@ All four networks ran at once on 4 cores, a third of what the test reserves.
 The reorg of run 2 needs an external branch of 4 blocks. A starved simulator node that kept mining would explain it, but that was not confirmed, and the check is unchanged.
 
 The cost: this test no longer runs on the default timeouts, and does not see a lie that delays blocks by less than the extra time. `test/consensus`, `failover.toml` and `lying-leaders.toml` run on the defaults.
+
+## Rejected
+
+An independent review found the new test less strict, and both it and `consensus.extra_timeout` were reverted. The limits under test had grown by up to 1.2 s,
+so a lie that delays an honest leader by 0.2 to 0.6 s in every term, which always failed the old test, always passed the new one. The liars also kept computing their delays from the default limits.
+The repetition of terms therefore remains a weakness of the test.

@@ -47,7 +47,10 @@ pauses of both followers gave 133 stale answers with blocks of 200 ms, and 1,349
 An independent review of changed tests left these open.
 
 - `failover.toml` requires 3 junk payloads instead of 10, tells invalid proposals and `extreme_messages` only briefly and alone, and ends with the costly leader. Its strict forms are in `lying-leaders.toml`, which CI does not run. CI asserts no latency in `failover.toml`.
-- `TestHonestValidatorsTolerateEachLie` repeated a term with an unexpected outcome. It now [judges a single term](../decisions/single-term-lie-test.md), on longer timeouts.
+- `TestHonestValidatorsTolerateEachLie` repeats a term with an unexpected outcome until most terms are right, because a busy machine causes timeouts. `-max-failed-terms 1` allows no repetition.
+  An honest leader must keep two more terms than it loses, so a liar that removes it in 4 of 5 terms passes in 6% of the runs, against 20% with a single term.
+  With four networks on 5 cores, 26 of 27 single terms were right, and a timeout ended that of `extreme_payloads` before its payload was rejected. Repeating a term only after a stall of the machine failed: a probe that sleeps and syncs lost just 6 ms in it.
+  The single-term form runs on the simulated clock instead, for the lies that the simulator has: see below.
 - `mission-faults.toml` has no invalid proposals or empty disk.
 - On several machines, an invalid receipt proof is [not held against a validator](../bugs/operations/early-agreement-violations.md) within 200 ms before its own lie starts.
 - `mission-faults.toml` was cut from 675 to 480 s. It requires 2 junk payloads instead of 10, and lost the 16-block reorg. Its power loss and partition are 5 s shorter, their steady windows last 13 s instead of 18, and the healthy one 30 s instead of 40.

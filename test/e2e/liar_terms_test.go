@@ -2,10 +2,10 @@ package e2e
 
 import (
 	"context"
-	"os"
+	"flag"
+	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,19 +24,16 @@ import (
 )
 
 const (
-	// lieTestExtraTimeout quadruples the margins of the timeouts. A stall of the machine then ends no term, so each
-	// lie is judged by a single term. test/consensus and the scenarios run the lies on the default timeouts.
-	lieTestExtraTimeout = 1200 * time.Millisecond
 	// keptTermDuration exceeds the time in which a missed deadline ends a term.
-	keptTermDuration = 3*time.Second + lieTestExtraTimeout
+	keptTermDuration = 3 * time.Second
 	// caseDuration is an estimate, with which the lists of cases start before shorter tests.
 	caseDuration = 15 * time.Second
 )
 
-var (
-	provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
-	termStartPattern   = regexp.MustCompile(` term=(\d+) leader=\d cause=(\S+)`)
-)
+// maxFailedTermCount exceeds 1 by default, because on a busy machine a timeout can end any term.
+var maxFailedTermCount = flag.Int("max-failed-terms", 5, "number of terms with an unexpected outcome at which the check of a lie fails")
+
+var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
 
 type lieCase struct {
 	lies         string
@@ -78,8 +75,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"withheld_shards", checkReceiptsInLiarTerm, ""},
 		},
 		"voters and entry validators": {
-			// A twin resigns once it sees a notarization of the other, which can precede every voter's proof.
-			{"twins", expectTermEnd(consensus.CauseInvalid, consensus.CauseResigned), "signed conflicting votes"},
+			{"twins", expectTermEnd(consensus.CauseInvalid), "signed conflicting votes"},
 			{"silent_collector", checkHonestLeaderKeepsItsTerm, ""},
 			{"selective_collector", checkHonestLeaderKeepsItsTerm, ""},
 			{"withheld_batches,false_complaints", checkWithheldBatchesAreExecuted, ""},
@@ -91,7 +87,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			corepool.RunInParallel(t, coresPerNetwork, time.Duration(len(cases))*caseDuration)
-			network := startNetworkWithExtraTimeout(t, lieTestExtraTimeout)
+			network := startHonestNetwork(t)
 			for index, next := range cases {
 				if index > 0 {
 					network.restartValidators()
@@ -106,7 +102,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 
 // restartValidators resets the timeouts, which failed terms have doubled.
 func (n *lyingNetwork) restartValidators() {
-	n.stopValidators()
+	require.NoError(n.t, n.stop(syscall.SIGTERM))
 	n.startValidators(n.t, string(n.directory))
 }
 
@@ -172,57 +168,83 @@ func (n *lyingNetwork) transferForTerm() time.Duration {
 	return shortest
 }
 
-// listEndCauses returns why term ended, from each honest validator that has started a later term. That is not
-// always the next one, because validators skip an unreachable successor.
+// listEndCauses returns why term ended, from each honest validator that has started the next term.
 func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
-	for index := range n.nodes {
-		log, err := os.ReadFile(n.getLogPath(index))
-		require.NoError(n.t, err)
-		for _, match := range termStartPattern.FindAllStringSubmatch(string(log), -1) {
-			startedTerm, err := strconv.ParseUint(match[1], 10, 64)
-			require.NoError(n.t, err)
-			if startedTerm > term {
-				causes = append(causes, consensus.Cause(match[2]))
-				break
-			}
-		}
+	pattern := regexp.MustCompile(fmt.Sprintf(` term=%d leader=\d cause=(\w+)`, term+1))
+	for _, match := range pattern.FindAllStringSubmatch(n.readHonestLogs(), -1) {
+		causes = append(causes, consensus.Cause(match[1]))
 	}
+	n.t.Logf("%v: causes of the end of term %d: %v", n.lies, term, causes)
 	return causes
+}
+
+// checkMostTerms calls checkTerm until it has returned true margin times more often than false. A fault that shows in 4 of 5 terms
+// passes in 25% of the runs with a margin of 1, and in 6% with 2, against 20% with a single term.
+func (n *lyingNetwork) checkMostTerms(description string, margin int, checkTerm func() bool) {
+	for passedCount, failedCount := 0, 0; passedCount < failedCount+margin; {
+		if checkTerm() {
+			passedCount++
+		} else {
+			failedCount++
+		}
+		require.LessOrEqual(n.t, failedCount, margin*(*maxFailedTermCount-1), "lies %v: only %d of %d terms %s", n.lies, passedCount, passedCount+failedCount, description)
+	}
+}
+
+// restartLiar also restarts the honest validators. The new process starts with the first variant of its lie again, which the expected log line belongs to.
+func (n *lyingNetwork) restartLiar() {
+	earlierLogs := n.earlierLogs
+	n.stopLiar()
+	n.restartValidators()
+	n.startLiar(n.findSuccessor(), strings.Join(n.lies, ","))
+	n.earlierLogs = earlierLogs
 }
 
 func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 	return func(n *lyingNetwork) {
-		term := n.pauseLeadersUntilLiarLeads()
-		n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
-		n.transferUntil("a later term on every honest validator", func() bool { return len(n.listEndCauses(term)) == len(n.honest) })
-		causes := n.listEndCauses(term)
-		n.t.Logf("%v: causes of the end of term %d: %v", n.lies, term, causes)
-		require.True(n.t, slices.ContainsFunc(causes, func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) }),
-			"lies %v: term %d ended with the causes %v, expected one of %v", n.lies, term, causes, expectedCauses)
+		hasLed := false
+		n.checkMostTerms("ended with the expected cause", 1, func() bool {
+			if hasLed {
+				n.restartLiar()
+			}
+			hasLed = true
+			term := n.pauseLeadersUntilLiarLeads()
+			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
+			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
+		})
 	}
 }
 
-// requireTermContinues returns the shortest latency in keptTermDuration, during which term must not end.
-func (n *lyingNetwork) requireTermContinues(term uint64) time.Duration {
-	shortestLatency := n.transferForTerm()
-	require.Equal(n.t, term, n.getStatus().Term, "lies %v: term %d ended with the causes %v", n.lies, term, n.listEndCauses(term))
-	return shortestLatency
-}
-
 func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
-	require.Greater(n.t, n.requireTermContinues(n.pauseLeadersUntilLiarLeads()), leadership.InclusionDeadline/2)
+	n.checkMostTerms("continued", 1, func() bool {
+		term := n.pauseLeadersUntilLiarLeads()
+		shortestLatency := n.transferForTerm()
+		if n.getStatus().Term != term {
+			n.listEndCauses(term)
+			return false
+		}
+		require.Greater(n.t, shortestLatency, leadership.InclusionDeadline/2)
+		return true
+	})
 }
 
 // checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
 func checkReceiptsInLiarTerm(n *lyingNetwork) {
-	term := n.pauseLeadersUntilLiarLeads()
-	n.transferForTerm()
-	require.True(n.t, n.hasTold(n.lies[0]), "%s was not told in term %d, which has the end causes %v", n.lies[0], term, n.listEndCauses(term))
+	n.checkMostTerms("had a lie", 1, func() bool {
+		term := n.pauseLeadersUntilLiarLeads()
+		n.transferForTerm()
+		n.listEndCauses(term)
+		return n.hasTold(n.lies[0])
+	})
 }
 
 func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
-	start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
-	n.requireTermContinues(start.Term)
+	n.checkMostTerms("continued", 2, func() bool {
+		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
+		n.transferForTerm()
+		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)
+		return n.getStatus().Term == start.Term
+	})
 }
 
 // checkWithheldBatchesAreExecuted also requires that the voters relay the liar's transactions to the leader.

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"crypto/ecdsa"
 	"errors"
 	"math/big"
@@ -9,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -21,9 +19,6 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/devnet"
-	"github.com/pinchain/pinchain/internal/devnet/layout"
-	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
@@ -32,10 +27,6 @@ import (
 // lyingNetwork is a devnet of 4 validators, one of which is a `pinbench liar` process.
 type lyingNetwork struct {
 	*runningDevnet
-	stopValidators func()
-	// extraTimeout is the setting consensus.extra_timeout of every validator.
-	extraTimeout time.Duration
-
 	key   *ecdsa.PrivateKey
 	nonce uint64
 
@@ -49,10 +40,8 @@ type lyingNetwork struct {
 }
 
 // startHonestNetwork returns a network that has no liar until startLiar.
-func startHonestNetwork(t *testing.T) *lyingNetwork { return startNetworkWithExtraTimeout(t, 0) }
-
-func startNetworkWithExtraTimeout(t *testing.T, extraTimeout time.Duration) *lyingNetwork {
-	n := &lyingNetwork{extraTimeout: extraTimeout}
+func startHonestNetwork(t *testing.T) *lyingNetwork {
+	n := new(lyingNetwork)
 	n.startValidators(t, t.TempDir())
 	var err error
 	n.key, err = crypto.LoadECDSA(n.directory.AccountKeyPath("1"))
@@ -62,21 +51,7 @@ func startNetworkWithExtraTimeout(t *testing.T, extraTimeout time.Duration) *lyi
 
 // startValidators creates or resumes the devnet in directory.
 func (n *lyingNetwork) startValidators(t *testing.T, directory string) {
-	config, err := devnet.DefaultLendingConfig()
-	require.NoError(t, err)
-	config.Executable, config.FirstRPCAddress = filepath.Join(binaryDirectory, "pinchain"), ""
-	config.EditValidator = func(_ int, config *node.Config, _ *process.Spec) {
-		config.Consensus.ExtraTimeout.Duration = n.extraTimeout
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	network, err := devnet.StartLending(ctx, layout.Directory(directory), config)
-	require.NoError(t, err)
-	n.runningDevnet, n.nodes, n.stopValidators = &runningDevnet{t: t, directory: network.Directory}, nil, sync.OnceFunc(network.Stop)
-	t.Cleanup(n.stopValidators)
-	for _, validator := range network.Validators {
-		n.childPIDs = append(n.childPIDs, validator.Process.PID())
-	}
+	n.runningDevnet, n.nodes = startDevnet(t, directory), nil
 	n.runCommand("sim", "set", "--block-interval", "500ms", "--transactions-per-block", "10", "--fork-rate", "0")
 	for index := range 4 {
 		n.nodes = append(n.nodes, n.dialValidator(index))

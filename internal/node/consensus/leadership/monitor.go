@@ -43,8 +43,6 @@ type Settings struct {
 	BlockInterval time.Duration
 	// TermDuration is the time from a term's first finalization to its planned end.
 	TermDuration time.Duration
-	// ExtraTimeout lengthens the timeout and the inclusion deadline, for links or machines that are slower than those assume.
-	ExtraTimeout time.Duration
 }
 
 // DefaultSettings returns the settings of a node whose configuration has none.
@@ -53,9 +51,7 @@ func DefaultSettings() Settings {
 }
 
 // GetBaseTimeout returns the limit for the time between two finalizations, without backoff.
-func (s Settings) GetBaseTimeout() time.Duration {
-	return s.BlockInterval + progressMargin + s.ExtraTimeout
-}
+func (s Settings) GetBaseTimeout() time.Duration { return s.BlockInterval + progressMargin }
 
 // termRecord is what a validator has seen of the current term.
 type termRecord struct {
@@ -247,7 +243,7 @@ func (m *Monitor) RecordDuty(now time.Duration, duty consensus.Duty) {
 	}
 	// The deadline assumes the default interval, and the duty may just have missed a proposal.
 	deadline += 2 * max(m.BlockInterval-DefaultSettings().BlockInterval, 0)
-	deadline += inclusionSyncCount*m.syncDelay + m.ExtraTimeout
+	deadline += inclusionSyncCount * m.syncDelay
 	if wait > deadline {
 		m.RecordCause(duty.Cause)
 	}
