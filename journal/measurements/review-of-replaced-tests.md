@@ -8,7 +8,7 @@ Two mutations were run. Everything else is from reading, and no scenario or end-
 
 | Change | Verdict |
 |---|---|
-| `TestHonestValidatorsTolerateEachLie` on `consensus.extra_timeout` | **Less strict. Revert 36ed480 and b88fbfb.** |
+| `TestHonestValidatorsTolerateEachLie` on `consensus.extra_timeout` | **Less strict.** d57990f restored the old test. |
 | `from_pin_at` in `catchup.toml` | Accepted |
 | 16 instead of 6 reserved cores for `failover` | Accepted, but it fixes nothing in the node |
 
