@@ -18,7 +18,7 @@ the filesystem gives each new file an identity that no copy tool preserves.
 A validator without a valid record has lost votes. It replies to no poll and does not count itself, until n-q+f+1 others have replied. If too few exist, it waits for an operator's command.
 Two exceptions are gone: that a poll without a notarization shows a new epoch, and that the threshold is at most n, which exempted a sole validator.
 
-The record is a file that holds its own inode number and birth time, and has the epoch and the store's write count in its name. [Storage](../../docs/storage.md#the-continuity-record) lists what keeps and what loses it.
+The record is a directory that holds its own inode number and birth time, and has the epoch and the store's write count in its name. [Storage](../../docs/storage.md#the-continuity-record) lists what keeps and what loses it.
 A permission is a record with count 0. The first write renames it, so it needs no state of its own, and a backup of it is a copy like any other.
 
 ## Options
@@ -39,6 +39,7 @@ A permission is a record with count 0. The first write renames it, so it needs n
 
 ## Wrong guesses
 
+- The record was first a regular file, which a backup of hard links [preserved](../measurements/attempts-to-break-the-restore-and-read-rules.md).
 - I expected the sole validator's restart to be unaffected. `TestRandomEpochs` halted in many seeds: the replay of its own logged vote completed a certificate before the vote counted as logged, so it reported lost votes.
   The cap on the threshold had hidden that.
 - To adopt a node that an earlier release had stopped between two epochs, I opened the previous epoch's store. At a key replacement that store is still open, and the node exited. Only the first engine of a process looks there now.

@@ -1,13 +1,14 @@
 // Package continuity proves that a consensus store continues the one that a validator key last wrote.
 //
-// The proof is one file for each key, the record:
+// The proof is one directory for each key, the record:
 //
 //	name:    KEY.EPOCH.WRITE_COUNT
-//	content: its own FileID
+//	content: a file with the directory's FileID
 //
 // The node renames the record after each write to the store, before the votes of that write leave. Restoring a
-// backup therefore creates a file with an earlier name, even if it overwrites the other files in place, and no
-// new file has the FileID of the original. Each write also stores a Mark, which exposes a store that was replaced alone.
+// backup therefore creates a directory with an earlier name, even if it overwrites the other files in place, and no
+// new directory has the FileID of the original. A regular file would share its FileID with a backup of hard links.
+// Each write also stores a Mark, which exposes a store that was replaced alone.
 //
 // A link beside the key file holds the FileID of the latest record, which exposes a return to an earlier data
 // directory. Until the key is first used, the link holds its own FileID. The link is ignored if it is missing or

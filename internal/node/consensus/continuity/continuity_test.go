@@ -17,6 +17,8 @@ type testNode struct {
 	t                           *testing.T
 	keyDirectory, dataDirectory string
 	marks                       map[quorum.Epoch]Mark
+	// usesHardLinks makes backups and restores link the files instead of copying them.
+	usesHardLinks bool
 }
 
 // newTestNode returns a node that has written its store of epoch 0.
@@ -52,7 +54,11 @@ func (n *testNode) commitWrites(epoch quorum.Epoch, hasLostVotes ...bool) {
 }
 
 func (n *testNode) copyFiles(sourceDirectory, targetDirectory string) {
-	output, err := exec.Command("cp", "-a", sourceDirectory+"/.", targetDirectory).CombinedOutput()
+	flags := "-a"
+	if n.usesHardLinks {
+		flags = "-alf"
+	}
+	output, err := exec.Command("cp", flags, sourceDirectory+"/.", targetDirectory).CombinedOutput()
 	require.NoError(n.t, err, "%s", output)
 }
 
@@ -200,5 +206,31 @@ func TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilItVotes(t *testing.T) {
 		require.False(t, maySkipPermission(true))
 		restoreBackup(isInPlace)
 		require.False(t, maySkipPermission(false))
+	}
+}
+
+func TestBackupOfHardLinksKeepsTheProofAndItsRestoreLosesIt(t *testing.T) {
+	for _, isInPlace := range []bool{false, true} {
+		n := newTestNode(t)
+		n.usesHardLinks = true
+		restoreBackup := n.createBackup()
+		require.True(t, n.isProven(0))
+		n.commitWrites(0, false)
+		require.NoError(t, n.locateFiles().deleteRecords())
+		restoreBackup(isInPlace)
+		require.False(t, n.isProven(0))
+	}
+}
+
+func TestUsedKeyIsNotUnusedAfterARestoreOfHardLinks(t *testing.T) {
+	for _, isInPlace := range []bool{false, true} {
+		n := &testNode{t: t, keyDirectory: t.TempDir(), dataDirectory: t.TempDir(), marks: make(map[quorum.Epoch]Mark), usesHardLinks: true}
+		require.NoError(t, n.locateFiles().MarkKeyUnused())
+		restoreBackup := n.createBackup()
+		n.commitWrites(0, false)
+		restoreBackup(isInPlace)
+		maySkip, err := n.locateFiles().MaySkipPermission(false)
+		require.NoError(t, err)
+		require.False(t, maySkip)
 	}
 }

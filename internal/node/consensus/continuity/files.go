@@ -18,6 +18,8 @@ import (
 const (
 	recordNameFormat = "%d.%d"
 	draftSuffix      = "-draft"
+	// idFileName is the only file of a record.
+	idFileName = "id"
 	// keyNameBytes is the length of the identity key's prefix in a file name.
 	keyNameBytes = 8
 )
@@ -47,7 +49,7 @@ func (r record) isPermission() bool { return r.writeCount == 0 }
 
 // MarkKeyUnused states that the key, which the caller has just generated, has cast no vote. It writes only the link.
 func (f Files) MarkKeyUnused() error {
-	if _, err := writeOwnID(f.linkPath + draftSuffix); err != nil {
+	if _, err := writeID(f.linkPath+draftSuffix, f.linkPath+draftSuffix); err != nil {
 		return err
 	}
 	if err := os.Rename(f.linkPath+draftSuffix, f.linkPath); err != nil {
@@ -130,7 +132,8 @@ func (f Files) readRecord() (r record, err error) {
 	}
 	r.path = paths[0]
 	var isOriginal bool
-	if r.id, isOriginal, err = readStoredID(r.path); err != nil {
+	r.id, isOriginal, err = readStoredID(filepath.Join(r.path, idFileName), r.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ENOTDIR) {
 		return r, err
 	}
 	_, suffix, _ := strings.Cut(filepath.Base(r.path), ".")
@@ -144,10 +147,16 @@ func (f Files) readRecord() (r record, err error) {
 	return r, err
 }
 
-// createDraft deletes the records, and creates a file that becomes one through renameRecord.
+// createDraft deletes the records, and creates a directory that becomes one through renameRecord.
 func (f Files) createDraft() (draft record, err error) {
 	draft.path = f.recordPrefix + draftSuffix
-	if draft.id, err = writeOwnID(draft.path); err != nil {
+	if err := os.RemoveAll(draft.path); err != nil {
+		return draft, err
+	}
+	if draft.id, err = writeID(filepath.Join(draft.path, idFileName), draft.path); err != nil {
+		return draft, err
+	}
+	if err := durablefs.SyncDirectory(vfs.Default, draft.path); err != nil {
 		return draft, err
 	}
 	return draft, f.deleteRecords()
@@ -156,7 +165,7 @@ func (f Files) createDraft() (draft record, err error) {
 func (f Files) deleteRecords() error {
 	paths, err := f.listRecords()
 	for _, path := range paths {
-		err = errors.Join(err, os.Remove(path))
+		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return errors.Join(err, durablefs.SyncDirectory(vfs.Default, filepath.Dir(f.recordPrefix)))
 }
@@ -171,8 +180,15 @@ func (f Files) publishRecord(r record) error {
 	if err := durablefs.SyncDirectory(vfs.Default, filepath.Dir(r.path)); err != nil || !f.isLinkWritable() {
 		return err
 	}
-	if linkedID, _, err := f.readLink(); err != nil || linkedID == r.id {
+	linkedID, isUnused, err := f.readLink()
+	if err != nil || linkedID == r.id {
 		return err
+	}
+	// A replacement alone would leave the proof of an unused key in a backup of hard links.
+	if isUnused {
+		if err := eraseStoredID(f.linkPath); err != nil {
+			return err
+		}
 	}
 	directory := filepath.Dir(f.linkPath)
 	if err := durablefs.CreateDirectory(vfs.Default, directory, 0o700); err != nil {
@@ -189,7 +205,7 @@ func (f Files) readLink() (linkedID FileID, isUnused bool, err error) {
 	if !f.isLinkWritable() {
 		return "", false, nil
 	}
-	if linkedID, isUnused, err = readStoredID(f.linkPath); errors.Is(err, fs.ErrNotExist) {
+	if linkedID, isUnused, err = readStoredID(f.linkPath, f.linkPath); errors.Is(err, fs.ErrNotExist) {
 		return "", false, nil
 	}
 	return linkedID, isUnused, err
