@@ -121,6 +121,8 @@ type custodian struct {
 	failedFetchHeights map[bitcoin.OutputID]bitcoin.Height
 	// failedBackfillTip is the scanned tip at which no peer delivered the next block of the backfill.
 	failedBackfillTip *headertree.Node
+	// timeSlice is roundTimeSlice, except in tests that count the effects of whole rounds.
+	timeSlice time.Duration
 	// rebroadcastTip is the scanned tip of the last rebroadcast.
 	rebroadcastTip *headertree.Node
 	// formerHashLogs holds the logs in Directory that belong to none of RPCURLs.
@@ -199,7 +201,8 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		return nil, err
 	}
 	c := &custodian{
-		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
+		timeSlice: roundTimeSlice,
+		Config:    config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		searchedBlockCounts: make(map[bitcoin.OutputID]bitcoin.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
 		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[bitcoin.OutputID]bitcoin.Height),
 		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -91,6 +92,7 @@ func (f *fixture) restartCustodian() {
 	var err error
 	f.custodian, err = newCustodian(f.config)
 	require.NoError(f.t, err)
+	f.custodian.timeSlice = time.Hour // On the real clock, a busy machine would end rounds early.
 }
 
 // replaceDisk restarts the custodian without its state file.

@@ -62,7 +62,7 @@ type round struct {
 
 func (c *custodian) runTasks(ctx context.Context, s session) {
 	r, startTime := &round{custodian: c, session: s}, time.Now()
-	hasExceededSlice := func() bool { return len(c.RPCURLs) > 1 && time.Since(startTime) >= roundTimeSlice }
+	hasExceededSlice := func() bool { return len(c.RPCURLs) > 1 && time.Since(startTime) >= c.timeSlice }
 	defer func() {
 		if hasExceededSlice() {
 			s.resumeTime = time.Now().Add(time.Since(startTime))
