@@ -116,7 +116,8 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 
 	pin := convertPin(block.Payload.Pin)
 	require.Equal(t, pinapi.NodeStatus{
-		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Quorum: 3, RulesVersion: protocol.CurrentRulesVersion, MaxRulesVersion: protocol.GetMaxRulesVersion(), Syncing: true,
+		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Quorum: 3, RulesVersion: protocol.CurrentRulesVersion, MaxRulesVersion: protocol.GetMaxRulesVersion(),
+		Syncing: true, SyncingReason: "not available yet: cut off",
 		CertifiedHeight: 2, CertifiedHash: block.Hash(), ExecutedHeight: 2, OrderedHeight: 3,
 		Pin: pin, ObserverTip: pin.ExternalBlock, ObserverHeaderHeight: 9, ExternalPeerCount: 3, ClockMs: 1234,
 		AnchorPublisher: pinapi.PublisherStatus{Balance: 77}, Sync: pinapi.SyncStatus{Stage: pinapi.StageWaiting},

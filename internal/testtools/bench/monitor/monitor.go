@@ -16,7 +16,6 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -159,7 +158,7 @@ func (m *Monitor) pollValidator(ctx context.Context, index int) {
 		Validator: uint(index), Time: record.Now(), Syncing: answer.Syncing, Epoch: answer.Epoch, Term: answer.Term,
 		CertifiedHeight: answer.CertifiedHeight, ExecutedHeight: answer.ExecutedHeight, CertifiedHash: answer.CertifiedHash,
 		SuperfinalHeight: answer.SuperfinalHeight, AnchoredHeight: answer.AnchoredHeight,
-		Pin: answer.Pin.ExternalBlock, ObserverTip: answer.ObserverTip, FollowsPlannedEnd: answer.TermEndCause == string(consensus.CausePlanned),
+		Pin: answer.Pin.ExternalBlock, ObserverTip: answer.ObserverTip, FollowsPlannedEnd: answer.TermEndCause == "planned",
 	}
 	if answer.Leader != nil {
 		status.Leader, status.HasLeader = uint(*answer.Leader), true
