@@ -102,6 +102,7 @@ func (p *process) sendFalseProposal(request simplex.BuildPayload, payload []byte
 	if renewsSeed {
 		header.Seed = leadership.SignSeed(p.signers[p.self], request.View.Term())
 	}
+	header.History = p.machine.DeriveHistory(header, false)
 	switch p.host.lie {
 	case ProposeTwice:
 		p.sendProposals(header, payload, p.buildPayload(request.ParentPayload))

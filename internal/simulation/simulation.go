@@ -117,7 +117,7 @@ func New(config Config) *Simulation {
 
 // ListGenesisLeaders returns the order of the leaders before the first seed.
 func (s *Simulation) ListGenesisLeaders() []quorum.ValidatorIndex {
-	return leadership.NewSuccession(s.config.ValidatorCount, s.network.GenesisHash, leadership.Seed{}).ListLeaders(1)
+	return leadership.NewSuccession(s.config.ValidatorCount, s.network.GenesisHash, leadership.Seed{}, leadership.History{}).ListLeaders(1)
 }
 
 // RunFor advances the clock by duration, and returns the first violation.

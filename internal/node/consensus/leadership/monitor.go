@@ -28,9 +28,11 @@ const (
 	syncSampleCount    = 7
 
 	maxDoublings = 5
-	// The timeout doubles after earlyFailureCount failed leaders, and again after four times as many, although
-	// faulty leaders may be the cause: in an overloaded network each change of leader adds to the load.
-	earlyFailureCount = 3
+	// The timeout doubles once after earlyFailureCount failed leaders, although faulty leaders may be the cause: f+1
+	// terms of a large network would take too long if its links are slow.
+	earlyFailureCount = 10
+	// relayFailureCount terms in a row whose proposals time out suggest that the relays are faulty.
+	relayFailureCount = 3
 	// A term that finalizes blocks for establishedTimeouts base timeouts beyond the inclusion deadline has not failed.
 	establishedTimeouts = 10
 	// The deadlines halve after a decayInterval in which every wait would then have had a fifth to spare.
@@ -130,7 +132,7 @@ func (m *Monitor) RecordProposal(now time.Duration) {
 }
 
 // SuspectsRelays reports whether the proposals of several leaders in a row have timed out.
-func (m *Monitor) SuspectsRelays() bool { return m.stalledTermCount >= earlyFailureCount }
+func (m *Monitor) SuspectsRelays() bool { return m.stalledTermCount >= relayFailureCount }
 
 // GetCause returns why this validator wants the term to end, or an empty cause.
 func (m *Monitor) GetCause() consensus.Cause { return m.term.cause }
@@ -180,8 +182,6 @@ func (m *Monitor) StartTerm(now time.Duration) {
 		case m.countLeadersWithFailures(m.failureCounts[ended.leader]) > m.maxFaulty: // An honest leader has failed as often.
 			m.doublingCount = min(m.doublingCount+1, maxDoublings)
 		case m.failureCounts[ended.leader] > 1: // A repeated failure is no further sign of an overload.
-		case len(m.failureCounts) >= 4*earlyFailureCount:
-			m.doublingCount = max(m.doublingCount, 2)
 		case len(m.failureCounts) >= earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 1)
 		}
@@ -226,6 +226,20 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 	if m.doublingCount > 0 && now >= m.decayAt {
 		m.doublingCount--
 		m.decayAt = now + decayInterval
+	}
+}
+
+// IsPlannedEndNear reports whether a proposal at now is among the last two of a term of TermDuration.
+func (m *Monitor) IsPlannedEndNear(now time.Duration) bool {
+	return m.term.hasNotarized && now-m.term.firstNotarizedAt >= m.TermDuration-2*m.BlockInterval
+}
+
+// RecordHandover takes the finalization of a block of the current term with History.IsHandover.
+func (m *Monitor) RecordHandover(now time.Duration) {
+	if m.IsPlannedEndNear(now + m.GetTimeout()) {
+		m.RecordCause(consensus.CausePlanned)
+	} else {
+		m.RecordCause(consensus.CauseResigned)
 	}
 }
 

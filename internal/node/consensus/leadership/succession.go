@@ -3,6 +3,7 @@
 package leadership
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -42,8 +43,8 @@ type Succession struct {
 }
 
 // NewSuccession returns the order that starts with the leader of seed. The other validators follow,
-// sorted by SHA-256(genesis hash, signature, index as 2 big-endian bytes).
-func NewSuccession(validatorCount int, genesisHash [32]byte, seed Seed) Succession {
+// sorted by SHA-256(genesis hash, signature, index as 2 big-endian bytes), except that the failed leaders of history go last.
+func NewSuccession(validatorCount int, genesisHash [32]byte, seed Seed, history History) Succession {
 	order, keys := make([]quorum.ValidatorIndex, validatorCount), make([][sha256.Size]byte, validatorCount)
 	for index := range quorum.ValidatorIndex(validatorCount) {
 		order[index] = index
@@ -51,7 +52,10 @@ func NewSuccession(validatorCount int, genesisHash [32]byte, seed Seed) Successi
 			keys[index] = sha256.Sum256(binary.BigEndian.AppendUint16(slices.Concat(genesisHash[:], seed.Signature[:]), uint16(index)))
 		}
 	}
-	slices.SortFunc(order, func(a, b quorum.ValidatorIndex) int { return slices.Compare(keys[a][:], keys[b][:]) })
+	failed := history.listFailedLeaders()
+	slices.SortFunc(order, func(a, b quorum.ValidatorIndex) int {
+		return cmp.Or(cmp.Compare(slices.Index(failed, a), slices.Index(failed, b)), slices.Compare(keys[a][:], keys[b][:]))
+	})
 	return Succession{seed, order}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -20,7 +21,7 @@ const (
 	// maxSegmentHeaders bounds a Segment, and so a run of blocks with no finalization of their own.
 	maxSegmentHeaders = 16384
 
-	// maxItemBytes bounds the encoding of a vote, a certificate or a header.
+	// maxItemBytes bounds the encoding of a vote, a certificate or a header without its failed leaders.
 	maxItemBytes = 256
 	// maxControlMessageBytes bounds a message without payloads, and the overhead of one with a payload.
 	maxControlMessageBytes = (maxMessageVotes + maxMessageCertificates) * maxItemBytes
@@ -40,13 +41,14 @@ func EncodeMessage(message Message) []byte {
 type Decoder struct {
 	codec, termZeroCodec *dispersal.Codec
 	maxPayloadBytes      int
+	maxHistoryBytes      int
 }
 
 // NewDecoder returns the decoder for the messages of network.
 func NewDecoder(network *protocol.Network) *Decoder {
 	return &Decoder{
 		codec: dispersal.NewCodec(network.ValidatorSet), termZeroCodec: dispersal.NewVersion1Codec(network.ValidatorSet),
-		maxPayloadBytes: network.MaxPayloadBytes(),
+		maxPayloadBytes: network.MaxPayloadBytes(), maxHistoryBytes: leadership.ComputeMaxHistoryBytes(network.ValidatorSet),
 	}
 }
 
@@ -71,6 +73,9 @@ func (d *Decoder) validateHeader(header Header) error {
 	}
 	if byteCount := max(header.Payload.PayloadBytes, header.HintedPayload.PayloadBytes); int(byteCount) > d.maxPayloadBytes {
 		return errkind.Invalidf("payload has %d bytes, expected at most %d", byteCount, d.maxPayloadBytes)
+	}
+	if byteCount := len(header.History.FailedLeaders); byteCount > d.maxHistoryBytes {
+		return errkind.Invalidf("header has %d bytes of failed leaders, expected at most %d", byteCount, d.maxHistoryBytes)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package simplex
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
@@ -23,6 +24,8 @@ type leaderState struct {
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
 	resignedTerm  leadership.Term
+	// remoteHandoverTerm is the latest term that this validator ends early if it is far from the others.
+	remoteHandoverTerm leadership.Term
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
 }
@@ -71,11 +74,23 @@ func (m *Machine) handleResignation(from quorum.ValidatorIndex, term leadership.
 	}
 }
 
+// decideRemoteHandover runs when this validator renews the seed, by which time the backlog of the leader change has cleared. After a
+// leader that may have lied, a remote one keeps its term, because all well-placed validators may lie. An epoch's first seed is exempt.
+func (m *Machine) decideRemoteHandover(parent BlockRef) {
+	benignCauses := []consensus.Cause{consensus.CausePlanned, consensus.CauseResigned, consensus.CauseUnreachable}
+	if m.getSeed(parent).Term == 0 || m.getHistory(parent).IsHandover || slices.Contains(benignCauses, m.leaders.endCause) {
+		m.leaders.remoteHandoverTerm = m.getTerm()
+	}
+}
+
+func (m *Machine) isRemoteHandoverDue() bool {
+	return m.leaders.remoteHandoverTerm == m.getTerm() && m.getTopology().IsRemote
+}
+
 // handleDuty lets an unfit leader finalize one block first, so that blocks continue if all validators are unfit.
-// A remote leader also renews the seed, and so clears the backlog of the leader change before it causes another.
 func (m *Machine) handleDuty(polled DutyPolled) {
 	monitor, term := m.leaders.monitor, m.getTerm()
-	isHandoverDue := m.getTopology().IsRemote && m.finalized.View >= GetFirstView(term)+SeedRenewalPosition
+	isHandoverDue := !m.succession.hasHistory && m.isRemoteHandoverDue() && m.finalized.View >= GetFirstView(term)+SeedRenewalPosition
 	if (polled.IsUnfitToLead || isHandoverDue) && m.finalized.View.Term() == term && m.isExpectedLeader(Header{View: m.finalized.View, Leader: m.self}) {
 		m.resignTerm()
 	}

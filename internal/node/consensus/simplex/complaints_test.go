@@ -283,7 +283,7 @@ func newSplitTerm(t *testing.T) splitTerm {
 	h.receiveMessage(block.Header.Leader, &Proposal{h.signHeader(block.Header), block.Payload})
 	require.Len(t, h.machine.rounds[secondTermView].candidates, 1)
 
-	leader := leadership.NewSuccession(len(h.signers), h.machine.succession.genesisHash, block.Header.Seed).GetLeader(2)
+	leader := leadership.NewSuccession(len(h.signers), h.machine.succession.genesisHash, block.Header.Seed, leadership.History{}).GetLeader(2)
 	require.NotContains(t, []quorum.ValidatorIndex{h.self, block.Header.Leader}, leader)
 	block.Header.Leader = leader
 	return splitTerm{h, parent, block.Header.ComputeRef(), &Proposal{h.signHeader(block.Header), block.Payload}}

@@ -70,7 +70,7 @@ func TestLeaderProposesEachIntervalUpToThePipelineDepth(t *testing.T) {
 	}
 }
 
-func TestLeaderCannotExceedTwiceTheBlockRate(t *testing.T) {
+func TestLeaderCannotExceedTheBlockRate(t *testing.T) {
 	h, parent := newHarness(t, 4), genesisRef
 	for view := firstView; h.now < 10*time.Second; view++ {
 		parent = h.receiveProposal(view, parent, "a")
@@ -78,9 +78,9 @@ func TestLeaderCannotExceedTwiceTheBlockRate(t *testing.T) {
 			h.advanceClock(time.Millisecond)
 		}
 		h.receiveCertificate(Ballot{Finalize, parent})
-		require.LessOrEqual(t, int(parent.Height), 202+windowViews)
+		require.LessOrEqual(t, int(parent.Height), 102+pipelineDepth)
 	}
-	require.GreaterOrEqual(t, int(parent.Height), 200)
+	require.GreaterOrEqual(t, int(parent.Height), 100)
 }
 
 func TestProposalThatOvertakesItsParentIsNotLost(t *testing.T) {

@@ -14,10 +14,11 @@ type pace struct {
 	proposeAt, voteAt time.Duration
 }
 
-// recordPacedVote keeps a leader from exceeding twice the block rate for longer than one window.
+// recordPacedVote accepts one block an interval after a burst of pipelineDepth. Each block accrues at least an
+// interval of work budget, so faster blocks would raise the capacity.
 func (m *Machine) recordPacedVote() {
-	step := m.leaders.monitor.BlockInterval / 2
-	m.pace.voteAt = max(m.pace.voteAt, m.now-windowViews*step) + step
+	interval := m.leaders.monitor.BlockInterval
+	m.pace.voteAt = max(m.pace.voteAt, m.now-pipelineDepth*interval) + interval
 }
 
 // requestPayload starts this validator's next proposal, without waiting for a notarization of its last one.
@@ -55,6 +56,10 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 		return
 	}
 	header := Header{View: built.View, Parent: built.Parent, Leader: m.self, Seed: m.selectSeed(built.View, built.Parent)}
+	if built.View.renewsSeed() {
+		m.decideRemoteHandover(built.Parent)
+	}
+	header.History = m.DeriveHistory(header, m.leaders.monitor.IsPlannedEndNear(m.now) || m.isRemoteHandoverDue())
 	content, shards := m.commitContent(&header, built)
 	vote := m.castVote(Ballot{Notarize, header.ComputeRef()})
 	if vote == nil {

@@ -16,9 +16,14 @@ import (
 // does not get this far, so they cannot repeat that.
 const SeedRenewalPosition = 2 * pipelineDepth
 
+// historyRulesVersion is the first rules version whose headers carry a leadership.History.
+const historyRulesVersion = 4
+
 // successionState holds what the known headers of certified blocks say about the leaders.
 type successionState struct {
 	genesisHash common.Hash
+	// hasHistory is set if the headers of this epoch carry a leadership.History.
+	hasHistory bool
 	// order follows from the seed of the finalized block at finalizedView.
 	order         leadership.Succession
 	finalizedView View
@@ -37,7 +42,10 @@ func newSuccessionState(network *protocol.Network) successionState {
 	if network.Epoch() > 0 { // No validator can choose the pin's hash, unlike that of a payload.
 		genesisHash = sha256.Sum256(protocol.MustEncodeRLP([]any{genesisHash, network.Epoch(), network.GetParentPayload().Pin.Hash}))
 	}
-	return successionState{genesisHash: genesisHash, order: leadership.NewSuccession(network.ValidatorSet.Size(), genesisHash, leadership.Seed{})}
+	return successionState{
+		genesisHash: genesisHash, hasHistory: network.GetRulesVersion() >= historyRulesVersion,
+		order: leadership.NewSuccession(network.ValidatorSet.Size(), genesisHash, leadership.Seed{}, leadership.History{}),
+	}
 }
 
 func (v View) renewsSeed() bool { return v == GetFirstView(v.Term())+SeedRenewalPosition }
@@ -58,10 +66,38 @@ func (m *Machine) selectSeed(view View, parent BlockRef) leadership.Seed {
 	return m.getSeed(parent)
 }
 
+// getHistory has the requirements of getSeed.
+func (m *Machine) getHistory(ref BlockRef) leadership.History {
+	if ref.View.Term() > 0 {
+		return m.findHeader(ref).History
+	}
+	return leadership.History{}
+}
+
+func (m *Machine) buildSuccession(ref BlockRef) leadership.Succession {
+	return leadership.NewSuccession(m.set.Size(), m.succession.genesisHash, m.getSeed(ref), m.getHistory(ref))
+}
+
+// DeriveHistory returns the History of header, whose Seed is set. A leader that has renewed the seed may request a
+// handover, and cannot revoke it. The parent's header must be known.
+func (m *Machine) DeriveHistory(header Header, requestsHandover bool) leadership.History {
+	if !m.succession.hasHistory {
+		return leadership.History{}
+	}
+	history := m.getHistory(header.Parent)
+	if header.View.renewsSeed() {
+		history = m.buildSuccession(header.Parent).ComputeNextHistory(history, header.Seed)
+	}
+	history.IsHandover = history.IsHandover || (requestsHandover && header.Seed.Term == header.View.Term())
+	return history
+}
+
 // hasValidLeaderAndSeed requires the parent's header.
 func (m *Machine) hasValidLeaderAndSeed(header Header) bool {
 	switch seed, term := header.Seed, header.View.Term(); {
 	case header.Parent.View.Term() == term && m.findHeader(header.Parent).Leader != header.Leader:
+		return false
+	case header.History != m.DeriveHistory(header, header.History.IsHandover):
 		return false
 	case header.View.renewsSeed():
 		return seed.Term == term && seed.Leader == header.Leader && seed.Verify(m.set)
@@ -88,8 +124,11 @@ func (m *Machine) observeCertifiedBlock(ref BlockRef) {
 	}
 	if ref.View > s.finalizedView && ref.View <= m.finalized.View {
 		s.finalizedView, s.hasChanged = ref.View, true
-		if seed := m.getSeed(ref); seed != s.order.Seed {
-			s.order = leadership.NewSuccession(m.set.Size(), s.genesisHash, seed)
+		if m.getSeed(ref) != s.order.Seed {
+			s.order = m.buildSuccession(ref)
+		}
+		if m.getHistory(ref).IsHandover && s.order.Seed.Term == m.leaders.monitoredTerm {
+			m.leaders.monitor.RecordHandover(m.now)
 		}
 	}
 }

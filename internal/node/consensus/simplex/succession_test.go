@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -132,4 +133,71 @@ func TestDistantValidatorLearnsTheLeaderFromAnyBlockOfTheTerm(t *testing.T) {
 		previous, parent = block, ref
 	}
 	require.Greater(t, len(h.listSentBallots(Notarize)), 90)
+}
+
+func newHarnessWithHistory(t *testing.T) *harness {
+	set, signers := quorumtest.NewSet(4)
+	h := newHarnessInTermZero(t, &protocol.Network{ValidatorSet: set, Genesis: protocol.Genesis{InitialRulesVersion: historyRulesVersion}}, signers)
+	h.startTerm(1)
+	return h
+}
+
+// finalizeUpToSeed finalizes the blocks of the current term up to the one that renews the seed, whose header passes through editSeedHeader.
+func (h *harness) finalizeUpToSeed(editSeedHeader func(*Header)) {
+	first := GetFirstView(h.machine.getTerm())
+	for view := first; view <= first+SeedRenewalPosition; view++ {
+		block, _ := h.newBlock(view, h.machine.notarized.BlockRef, "a")
+		header := &block.Header
+		if !view.renewsSeed() {
+			header.Seed = h.machine.getSeed(header.Parent)
+		}
+		header.History = h.machine.DeriveHistory(*header, false)
+		if view.renewsSeed() {
+			editSeedHeader(header)
+		}
+		h.receiveMessage(header.Leader, &Proposal{h.signHeader(*header), block.Payload})
+		h.advanceClock(leadership.DefaultSettings().BlockInterval)
+		if h.machine.hasVotedFor(header.ComputeRef()) {
+			h.receiveCertificate(Ballot{Finalize, header.ComputeRef()})
+		}
+	}
+}
+
+func TestLeaderWithoutAHandoverGoesLast(t *testing.T) {
+	for _, isHandover := range []bool{false, true} {
+		h := newHarnessWithHistory(t)
+		h.finalizeUpToSeed(func(header *Header) { header.History.IsHandover = isHandover })
+		require.Equal(t, isHandover, h.machine.leaders.monitor.GetCause() == consensus.CauseResigned)
+		term := leadership.Term(2)
+		require.NotEqual(t, h.self, h.machine.succession.order.GetLeader(term))
+		h.startTerm(term)
+		h.finalizeUpToSeed(func(*Header) {})
+		require.Equal(t, isHandover, h.machine.getHistory(h.machine.finalized.BlockRef) == leadership.History{})
+		if !isHandover {
+			require.Equal(t, h.peers[0], h.machine.succession.reported.Leaders[3])
+		}
+	}
+}
+
+func TestFalseHistoryIsInvalid(t *testing.T) {
+	h := newHarnessWithHistory(t)
+	h.finalizeUpToSeed(func(header *Header) { header.History.FailedLeaders = string([]byte{0, byte(h.self)}) })
+	require.Equal(t, consensus.CauseInvalid, h.machine.leaders.monitor.GetCause())
+}
+
+func TestRemoteLeaderHandsOverOnlyIfItsPredecessorDidNotFail(t *testing.T) {
+	for _, isHandover := range []bool{false, true} {
+		h := newHarnessWithHistory(t)
+		h.topology.IsRemote = true
+		h.finalizeUpToSeed(func(header *Header) { header.History.IsHandover = isHandover })
+		h.machine.leaders.monitor.RecordCause(consensus.CauseTransaction)
+		h.startTerm(2 + leadership.Term(slices.Index(h.machine.succession.order.ListLeaders(2), h.self)))
+		var last Header
+		for index := range SeedRenewalPosition + 1 {
+			last = listSent[*Proposal](h)[index].Header
+			h.receiveCertificate(Ballot{Finalize, last.ComputeRef()})
+			h.advanceClock(leadership.DefaultSettings().BlockInterval)
+		}
+		require.Equal(t, isHandover, last.History.IsHandover)
+	}
 }

@@ -3,6 +3,7 @@ package simplex
 import (
 	"sync/atomic"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -56,7 +57,8 @@ func newTransport(config Config) *transport {
 }
 
 func getMaxSegmentBytes(network *protocol.Network) int {
-	return network.MaxPayloadBytes() + maxControlMessageBytes + targetSegmentBytes + maxSegmentHeaders*maxItemBytes
+	maxHeaderBytes := maxItemBytes + leadership.ComputeMaxHistoryBytes(network.ValidatorSet)
+	return network.MaxPayloadBytes() + maxControlMessageBytes + targetSegmentBytes + maxSegmentHeaders*maxHeaderBytes
 }
 
 // getRoute returns the channel that carries message, and the queue in which it waits on arrival.

@@ -50,6 +50,8 @@ type Header struct {
 	Seed   leadership.Seed       `rlp:"optional"`
 	// HintedPayload, unless zero, covers the payload followed by the hints of a HintExchange. Payload is then not coded.
 	HintedPayload dispersal.Commitment `rlp:"optional"`
+	// History is zero below rules version 4.
+	History leadership.History `rlp:"optional"`
 }
 
 // Height returns the height of the block.
