@@ -154,7 +154,7 @@ func (n *Network) buildNextSet(change *NetworkChange) (*quorum.Set, error) {
 	if cached := n.Epochs.lastBuiltSet.Load(); cached != nil && cached.changeHash == hash {
 		return cached.set, nil
 	}
-	if err := cmp.Or(change.Limits.validate(), checkIdentityKeys(validators), change.checkLocations()); err != nil {
+	if err := cmp.Or(change.Limits.validate(change.RulesVersion), checkIdentityKeys(validators), change.checkLocations()); err != nil {
 		return nil, errkind.Invalidf("%w", err)
 	}
 	set, err := n.ValidatorSet.NewNextSet(listMembers(validators))

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -50,8 +51,15 @@ func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
 		return nil, err
 	}
 	sealed := &SealedPayload{Encoding: encoding}
-	if err := rlp.DecodeBytes(parts.encodeWithoutTransactions(), &sealed.Payload); err != nil {
+	withoutTransactions := parts.encodeWithoutTransactions()
+	if err := rlp.DecodeBytes(withoutTransactions, &sealed.Payload); err != nil {
 		return nil, errkind.Invalidf("decode payload: %w", err)
+	}
+	if !bytes.Equal(withoutTransactions, MustEncodeRLP(&sealed.Payload)) {
+		return nil, errkind.Invalidf("payload has an optional field that its canonical encoding omits")
+	}
+	if int(sealed.TurnCount) > len(parts.transactions) {
+		return nil, errkind.Invalidf("payload has a turn list of %d entries, but %d transactions", sealed.TurnCount, len(parts.transactions))
 	}
 	if bitCount := sealed.Pin.Work.BitLen(); bitCount > maxWorkBits {
 		return nil, errkind.Invalidf("pin work has %d bits, the limit is %d", bitCount, maxWorkBits)
@@ -68,14 +76,14 @@ func SplitTransactions(encoding []byte) ([][]byte, error) {
 
 // payloadParts has slices of the encoding of a Payload.
 type payloadParts struct {
-	// leadingFields and change are the RLP items before and after the list of transactions.
-	leadingFields, change []byte
-	transactions          [][]byte
+	// leadingFields and trailingFields are the RLP items before and after the list of transactions.
+	leadingFields, trailingFields []byte
+	transactions                  [][]byte
 }
 
 // encodeWithoutTransactions returns the RLP of the Payload with an empty list of transactions.
 func (p payloadParts) encodeWithoutTransactions() []byte {
-	return MustEncodeRLP([]rlp.RawValue{p.leadingFields, rlp.EmptyList, p.change})
+	return MustEncodeRLP([]rlp.RawValue{p.leadingFields, rlp.EmptyList, p.trailingFields})
 }
 
 // splitPayload reads only the length prefixes in the encoding of a Payload, of at most maxCount transactions.
@@ -100,9 +108,9 @@ func splitPayload(encoding []byte, maxCount uint64) (payloadParts, error) {
 			return payloadParts{}, errkind.Invalidf("payload %s has %d bytes, the limit is %d", limit.name, len(content), limit.maxBytes)
 		}
 	}
-	list, change, err := rlp.SplitList(fields)
-	if err == nil && len(change) > MaxChangeBytes {
-		return payloadParts{}, errkind.Invalidf("payload change has %d bytes, the limit is %d", len(change), MaxChangeBytes)
+	list, trailingFields, err := rlp.SplitList(fields)
+	if err == nil && len(trailingFields) > MaxChangeBytes {
+		return payloadParts{}, errkind.Invalidf("payload has %d bytes after its transactions, the limit is %d", len(trailingFields), MaxChangeBytes)
 	}
 	var transactions [][]byte
 	if err == nil {
@@ -111,7 +119,7 @@ func splitPayload(encoding []byte, maxCount uint64) (payloadParts, error) {
 	if err != nil {
 		return payloadParts{}, errkind.Invalidf("decode payload transactions: %w", err)
 	}
-	return payloadParts{leadingFields: allFields[:len(allFields)-len(fields)], change: change, transactions: transactions}, nil
+	return payloadParts{leadingFields: allFields[:len(allFields)-len(fields)], trailingFields: trailingFields, transactions: transactions}, nil
 }
 
 // splitStrings allocates nothing unless list has only strings, and at most maxCount.

@@ -70,14 +70,6 @@ func (r *ExternalRules) Pin() bitcoin.BlockRef {
 // highest pin below it.
 func (r *ExternalRules) SuperfinalDepth() uint32 { return r.ConfirmationDepth + r.PinLag }
 
-// BlockLimits caps the transactions of one payload.
-type BlockLimits struct {
-	// Gas caps the sum of the transactions' gas limits, and is the block gas limit.
-	Gas              uint64 `json:"gas"`
-	TransactionCount uint64 `json:"transaction_count"`
-	TransactionBytes uint64 `json:"transaction_bytes"`
-}
-
 // Validator holds the public keys of one validator.
 type Validator struct {
 	quorum.Member
@@ -132,15 +124,7 @@ func (g *Genesis) validate() error {
 		checkRange("external.pin_lag", uint64(g.External.PinLag), 1, 1024),
 		checkRange("external.confirmation_depth", uint64(g.External.ConfirmationDepth), 1, 1024),
 		checkRange("external.spent_window", uint64(g.External.SpentWindow), uint64(g.External.ConfirmationDepth)+1, 1<<20),
-		g.Limits.validate(), checkIdentityKeys(g.Validators),
-	)
-}
-
-func (l BlockLimits) validate() error {
-	return cmp.Or(
-		checkRange("limits.gas", l.Gas, 1<<24, 1<<40),
-		checkRange("limits.transaction_count", l.TransactionCount, 1, maxTransactionCount),
-		checkRange("limits.transaction_bytes", l.TransactionBytes, 128<<10, 64<<20),
+		g.Limits.validate(max(g.InitialRulesVersion, RulesVersion)), checkIdentityKeys(g.Validators),
 	)
 }
 

@@ -84,6 +84,9 @@ func (p *SealedPayload) NewChild(timestamp Timestamp) *Payload {
 	header.RulesVersion = max(p.RulesVersion, RulesVersion)
 	if p.Change != nil {
 		header.Epoch, header.RulesVersion = p.Change.Epoch, p.Change.RulesVersion
+		if header.RulesVersion >= MinWindowRulesVersion { // An epoch starts only after q validators have executed p.
+			header.AcknowledgedHeight = p.Height
+		}
 	}
 	return &Payload{PayloadHeader: header}
 }
@@ -92,7 +95,7 @@ func (p *SealedPayload) NewChild(timestamp Timestamp) *Payload {
 func (n *Network) MaxPayloadBytes() int {
 	const (
 		itemPrefixBytes = 5    // the longest RLP prefix of a transaction or header
-		fixedFieldBytes = 4096 // header, certificate and anchor claim
+		fixedFieldBytes = 4096 // header, certificates and anchor claim
 	)
 	return int(n.Limits.TransactionBytes+itemPrefixBytes*n.Limits.TransactionCount) +
 		MaxProofHeaders*(len(RawHeader{})+itemPrefixBytes) + fixedFieldBytes

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -59,6 +60,9 @@ type PayloadHeader struct {
 	ParentHash common.Hash
 	Timestamp  Timestamp
 	Pin        Pin
+	// AcknowledgedHeight is a height that f+1 validators have executed. The blocks above it share the window.
+	// It is zero, which the encoding omits, without Rules.HasWindow.
+	AcknowledgedHeight Height `rlp:"optional"`
 }
 
 // RawHeader is an external header in wire format.
@@ -119,10 +123,35 @@ type Payload struct {
 	// PinProof is nil when the pin equals the parent's.
 	PinProof    *PinProof    `rlp:"nil"`
 	AnchorClaim *AnchorClaim `rlp:"nil"`
-	// Transactions are signed Ethereum transactions in the EIP-2718 encoding.
+	// Transactions are signed Ethereum transactions in the EIP-2718 encoding: the tip list, then the turn list.
 	Transactions [][]byte
-	// Change makes the payload the last one of its epoch. Without it, the encoding has no such field.
-	Change *SignedChange `rlp:"optional"`
+
+	// The encoding omits the remaining fields after the last one that is set.
+
+	// Change makes the payload the last one of its epoch.
+	Change *SignedChange `rlp:"nil,optional"`
+	// Acknowledgement proves AcknowledgedHeight with f+1 votes. It is nil if that height is the one that NewChild sets.
+	Acknowledgement *CertifiedCheckpoint `rlp:"nil,optional"`
+	// TurnCount is the length of the turn list.
+	TurnCount uint32 `rlp:"optional"`
+}
+
+// CountTipEntries returns the length of the tip list.
+func (p *Payload) CountTipEntries() int { return max(len(p.Transactions)-int(p.TurnCount), 0) }
+
+// SetLists replaces the transactions of p. Without Rules.HasWindow, the turn list becomes the end of the tip list.
+func (p *Payload) SetLists(lists TransactionLists) {
+	p.Transactions, p.TurnCount = slices.Concat(lists[TipList], lists[TurnList]), 0
+	if p.RulesVersion >= MinWindowRulesVersion {
+		p.TurnCount = uint32(len(lists[TurnList]))
+	}
+}
+
+// Acknowledge raises the acknowledged height of p to that of certified, if that is a higher ancestor and the rules have a window.
+func (p *Payload) Acknowledge(certified CertifiedCheckpoint) {
+	if p.RulesVersion >= MinWindowRulesVersion && certified.Height > p.AcknowledgedHeight && certified.Height < p.Height {
+		p.AcknowledgedHeight, p.Acknowledgement = certified.Height, &certified
+	}
 }
 
 // ForkHeight returns the height of the last external block that the pin shares with the parent's

@@ -32,6 +32,15 @@ func (w Work) Scale(factor int64) Work {
 	return Work{w.Total * factor, w.Serial * factor, w.Bytes * factor}
 }
 
+func (w Work) divide(divisor int64) Work {
+	return Work{w.Total / divisor, w.Serial / divisor, w.Bytes / divisor}
+}
+
+// limitTo returns the lower value of each component.
+func (w Work) limitTo(limit Work) Work {
+	return Work{min(w.Total, limit.Total), min(w.Serial, limit.Serial), min(w.Bytes, limit.Bytes)}
+}
+
 // IsPositive reports whether every component is. A transaction starts only on a positive budget.
 func (w Work) IsPositive() bool { return min(w.Total, w.Serial, w.Bytes) > 0 }
 
@@ -89,6 +98,14 @@ func (t *WorkTally) AddEntry(gasLimit uint64, work TransactionWork) {
 	}
 }
 
+func (t *WorkTally) addEntry(entry Entry) {
+	if entry.RunsAhead {
+		t.AddParallelEntry(entry.GasLimit, entry.Work)
+	} else {
+		t.AddEntry(0, entry.Work)
+	}
+}
+
 // AddParallelEntry is AddEntry for an entry that the schedule runs ahead, whatever its gas limit and dependencies.
 func (t *WorkTally) AddParallelEntry(gasLimit uint64, work TransactionWork) {
 	worker := &t.busyUntil[slices.Index(t.busyUntil, slices.Min(t.busyUntil))]
@@ -112,17 +129,22 @@ type WorkReport struct {
 	Paid Work
 	// Remaining is the budget after the block.
 	Remaining Work
-	// ElapsedMilliseconds is the chain time since the parent.
+	// ElapsedMilliseconds is the chain time since the parent. With Rules.HasWindow it is the block's duration.
 	ElapsedMilliseconds int64
+	// IsFull is false without Rules.HasWindow. Capacity.IsFull covers all versions.
+	IsFull bool
 	// ParallelClasses has a bit for each call class whose short transactions run ahead in the child.
 	ParallelClasses uint32
 }
+
+// The position of WorkReport.IsFull in the encoding.
+const fullFlagOffset, fullFlagMask = 24, 0x80
 
 func (r *WorkReport) listFields() []*int64 {
 	return []*int64{&r.Paid.Total, &r.Paid.Serial, &r.Paid.Bytes, &r.Remaining.Total, &r.Remaining.Serial, &r.Remaining.Bytes, &r.ElapsedMilliseconds}
 }
 
-// Encode returns the header's requestsHash. Each field has 4 bytes, big-endian:
+// Encode returns the header's requestsHash. Each field has 4 bytes, big-endian, and IsFull is the highest bit of the elapsed time:
 //
 //	| paid total, serial, bytes | remaining total, serial, bytes | elapsed milliseconds | parallel classes |
 func (r WorkReport) Encode() (word common.Hash) {
@@ -130,11 +152,16 @@ func (r WorkReport) Encode() (word common.Hash) {
 		binary.BigEndian.PutUint32(word[4*index:], uint32(*field))
 	}
 	binary.BigEndian.PutUint32(word[len(word)-4:], r.ParallelClasses)
+	if r.IsFull {
+		word[fullFlagOffset] |= fullFlagMask
+	}
 	return word
 }
 
 // DecodeWorkReport is the inverse of WorkReport.Encode.
 func DecodeWorkReport(word common.Hash) (report WorkReport) {
+	report.IsFull = word[fullFlagOffset]&fullFlagMask != 0
+	word[fullFlagOffset] &^= fullFlagMask
 	for index, field := range report.listFields() {
 		*field = int64(int32(binary.BigEndian.Uint32(word[4*index:])))
 	}
