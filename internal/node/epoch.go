@@ -135,7 +135,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
 		GetFinalized: v.payloads.Last().Load, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
-		ObserveNetworkHeight: v.path.ObserveNetworkHeight, FindRecordedBlock: v.chain.FindRecordedBlock,
+		FindRecordedBlock: v.chain.FindRecordedBlock,
 		FetchAncestorHash: func(ctx context.Context, height protocol.Height) (common.Hash, error) {
 			return e.syncer.FetchAncestorHash(ctx, height)
 		},
@@ -201,7 +201,7 @@ func (v *validator) wireOrdering(e *epoch) (err error) {
 	})
 	e.ordering = v.path.NewOrdering(transactionpath.Epoch{
 		Network: e.network, Self: e.self, Log: v.payloads, Executor: measuredExecutor{v.chain, v.metrics},
-		Pins: e.pins, Anchors: e.anchors, Changes: e.changes, GetNetworkTime: e.clock.Now,
+		Pins: e.pins, Anchors: e.anchors, Changes: e.changes, Acknowledgements: e.checkpoints.GetAcknowledgements(), GetNetworkTime: e.clock.Now,
 	})
 	e.engine, err = v.hooks.NewEngine(v.getParts(e))
 	return err

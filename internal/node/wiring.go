@@ -123,7 +123,6 @@ func (v *validator) openStores() (err error) {
 	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
 	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, errDerivedCorrupt)
 	v.transactions = executionConfig.Transactions
-	executionConfig.ObserveExecution = func(payload *protocol.SealedPayload) func(bool) { return v.path.ObserveExecution(payload) }
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
 		return err

@@ -9,23 +9,33 @@ const (
 	naturalLogOfTwo = 744_261_118
 	// maxBaseFeeBits keeps the product of a base fee and a gas limit within 256 bits.
 	maxBaseFeeBits = 192
+	// maxPricedWindows bounds BlockUsage.UnacknowledgedCount of a block that changes the base fee by being full. Beyond it,
+	// execution has stalled, for example on a missing external block, and the closed window says nothing about demand.
+	maxPricedWindows = 8
 )
 
 // BlockUsage is what a block's header records about the use of its capacity.
 type BlockUsage struct {
 	WorkReport
 	GasUsed, GasLimit uint64
+	// UnacknowledgedCount is the block's height less its acknowledged height.
+	UnacknowledgedCount Height
 }
 
 // ComputeUsedMicroseconds returns the part of the elapsed time for which a block has used its scarcest resource.
-// After an overdraft it may exceed the elapsed time.
-func (r *Rules) ComputeUsedMicroseconds(usage BlockUsage) int64 {
-	used := r.ComputeAccrualMicroseconds(usage.Paid)
-	if r.MaxFeeRiseMilliseconds == 0 {
+// A full block has used all of it. Without Rules.HasWindow, the result exceeds the elapsed time after an overdraft.
+func (c *Capacity) ComputeUsedMicroseconds(usage BlockUsage) int64 {
+	used, elapsed := c.ComputeCost(usage.Paid).Microseconds(), 1000*usage.ElapsedMilliseconds
+	switch {
+	case usage.IsFull:
+		return elapsed
+	case c.Rules.HasWindow:
+		return min(max(used, elapsed*int64(usage.GasUsed/1000)/int64(max(usage.GasLimit/1000, 1))), elapsed)
+	case c.Rules.MaxFeeRiseMilliseconds == 0:
 		return used
 	}
 	const one = 1_000_000 // The product of one and the highest gas limit fits in 63 bits.
-	paid, limit := usage.Paid.Scale(one), r.MaxBudget
+	paid, limit := usage.Paid.Scale(one), c.MaxBudget
 	share := max(paid.Total/limit.Total, paid.Serial/limit.Serial, paid.Bytes/limit.Bytes, int64(one*usage.GasUsed/max(usage.GasLimit, 1)))
 	return max(used, min(share, one)*usage.ElapsedMilliseconds/(one/1000))
 }
@@ -34,10 +44,14 @@ func (r *Rules) ComputeUsedMicroseconds(usage BlockUsage) int64 {
 // transactions use two thirds of the capacity:
 //
 //	next = baseFee * 2^((3 * used time - 2 * elapsed time) / doubling time)
-func (r *Rules) ComputeNextBaseFee(baseFee *big.Int, usage BlockUsage) *big.Int {
+func (c *Capacity) ComputeNextBaseFee(baseFee *big.Int, usage BlockUsage) *big.Int {
+	if usage.IsFull && usage.UnacknowledgedCount > maxPricedWindows*c.CountWindowBlocks() {
+		return new(big.Int).Set(baseFee)
+	}
+	r := c.Rules
 	period := 1000 * r.FeeDoublingMilliseconds
-	excess := max(3*r.ComputeUsedMicroseconds(usage)-2*1000*usage.ElapsedMilliseconds, -maxBaseFeeBits*period)
-	if r.MaxFeeRiseMilliseconds > 0 {
+	excess := max(3*c.ComputeUsedMicroseconds(usage)-2*1000*usage.ElapsedMilliseconds, -maxBaseFeeBits*period)
+	if r.MaxFeeRiseMilliseconds > 0 && !r.HasWindow {
 		excess = min(excess, 1000*r.MaxFeeRiseMilliseconds)
 	}
 	// The offset makes the exponent non-negative.

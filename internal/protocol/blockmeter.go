@@ -215,15 +215,12 @@ func (p *Payload) NewEntryCursor() *EntryCursor {
 	return &EntryCursor{next: [2]int{0, tipCount}, end: [2]int{tipCount, len(p.Transactions)}}
 }
 
-// TakeEntry returns the index in Payload.Transactions of the entry that follows those which meter has counted, or false
-// after the last one. meter may be nil for a payload without a turn list.
-func (c *EntryCursor) TakeEntry(meter *BlockMeter) (index int, list List, found bool) {
-	hasTipEntry, hasTurnEntry := c.next[TipList] < c.end[TipList], c.next[TurnList] < c.end[TurnList]
-	if hasTurnEntry {
-		list = meter.SelectList(hasTipEntry, hasTurnEntry)
-	} else if !hasTipEntry {
-		return 0, TipList, false
+// TakeEntry returns the index in Payload.Transactions of the entry that follows those which meter has counted. It may be
+// called once for each entry. meter may be nil for a payload without a turn list.
+func (c *EntryCursor) TakeEntry(meter *BlockMeter) (index int, list List) {
+	if c.next[TurnList] < c.end[TurnList] {
+		list = meter.SelectList(c.next[TipList] < c.end[TipList], true)
 	}
 	c.next[list]++
-	return c.next[list] - 1, list, true
+	return c.next[list] - 1, list
 }

@@ -119,6 +119,9 @@ func (c *Capacity) ComputeWork(duration time.Duration) Work {
 
 // ComputeCost returns the time in which every component of work accrues.
 func (c *Capacity) ComputeCost(work Work) time.Duration {
+	if !c.Rules.IsMetered {
+		return 0
+	}
 	scaled, rate := work.Scale(int64(time.Millisecond)), c.WorkPerMillisecond
 	return time.Duration(max(scaled.Total/rate.Total, scaled.Serial/rate.Serial, scaled.Bytes/rate.Bytes))
 }

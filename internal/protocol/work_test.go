@@ -11,10 +11,20 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-func getMeteredRules(t *testing.T) *protocol.Rules {
-	rules, err := protocol.GetRules(2)
+func getRules(t *testing.T, version uint32) *protocol.Rules {
+	rules, err := protocol.GetRules(version)
 	require.NoError(t, err)
 	return rules
+}
+
+var testLimits = protocol.BlockLimits{Gas: 1_200_000_000, TransactionCount: 16384, TransactionBytes: 1 << 20}
+
+func newCapacity(rules *protocol.Rules) *protocol.Capacity {
+	return protocol.NewCapacity(rules, testLimits, 0)
+}
+
+func accrueBudget(rules *protocol.Rules, remaining protocol.Work, elapsed protocol.Timestamp) protocol.Work {
+	return newCapacity(rules).BeginBlock(protocol.Balance{Remaining: remaining}, elapsed, 0).BuildReport().Remaining
 }
 
 func TestUnknownRulesVersionIsInvalid(t *testing.T) {
@@ -25,15 +35,15 @@ func TestUnknownRulesVersionIsInvalid(t *testing.T) {
 }
 
 func TestBudgetRepaysAnOverdraftAndStopsAtItsCap(t *testing.T) {
-	rules := getMeteredRules(t)
+	rules := getRules(t, 2)
 	overdraft := rules.WorkPerMillisecond.Scale(-50)
-	require.False(t, rules.AccrueBudget(overdraft, 50).IsPositive())
-	require.Equal(t, rules.WorkPerMillisecond, rules.AccrueBudget(rules.AccrueBudget(overdraft, 20), 31))
-	require.Equal(t, rules.MaxBudget, rules.AccrueBudget(overdraft, protocol.Timestamp(1<<63).CountMillisecondsSince(0)))
+	require.False(t, accrueBudget(rules, overdraft, 50).IsPositive())
+	require.Equal(t, rules.WorkPerMillisecond, accrueBudget(rules, accrueBudget(rules, overdraft, 20), 31))
+	require.Equal(t, rules.MaxBudget, accrueBudget(rules, overdraft, 1<<63))
 }
 
 func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
-	rules := getMeteredRules(t)
+	rules := getRules(t, 2)
 	const initialFee = 100 * params.GWei
 	for _, interval := range []int64{3, 120, 300, 3000} {
 		for usedThirds, expectedFee := range map[int64]int64{3: 8 * initialFee, 2: initialFee, 0: initialFee / 64} {
@@ -41,7 +51,7 @@ func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
 			for _, paid := range []protocol.Work{{Total: accrued.Total}, {Serial: accrued.Serial}, {Bytes: accrued.Bytes}} {
 				fee := big.NewInt(initialFee)
 				for range 3 * rules.FeeDoublingMilliseconds / interval {
-					fee = rules.ComputeNextBaseFee(fee, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: paid, ElapsedMilliseconds: interval}})
+					fee = newCapacity(rules).ComputeNextBaseFee(fee, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: paid, ElapsedMilliseconds: interval}})
 				}
 				require.InEpsilon(t, expectedFee, fee.Int64(), 1e-4, "interval %d ms, paid %+v", interval, paid)
 			}
@@ -50,11 +60,11 @@ func TestBaseFeeFollowsWorkAndTimeAtAnyBlockInterval(t *testing.T) {
 }
 
 func TestBaseFeeStaysWithinItsBounds(t *testing.T) {
-	rules := getMeteredRules(t)
+	rules := getRules(t, 2)
 	highest := new(big.Int).Lsh(big.NewInt(1), 192)
-	require.Equal(t, highest, rules.ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: rules.MaxBudget}}))
-	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{ElapsedMilliseconds: 1<<31 - 1}}).Uint64())
-	require.Equal(t, rules.MinBaseFee, rules.ComputeNextBaseFee(big.NewInt(7), protocol.BlockUsage{WorkReport: protocol.WorkReport{}}).Uint64())
+	require.Equal(t, highest, newCapacity(rules).ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: rules.MaxBudget}}))
+	require.Equal(t, rules.MinBaseFee, newCapacity(rules).ComputeNextBaseFee(highest, protocol.BlockUsage{WorkReport: protocol.WorkReport{ElapsedMilliseconds: 1<<31 - 1}}).Uint64())
+	require.Equal(t, rules.MinBaseFee, newCapacity(rules).ComputeNextBaseFee(big.NewInt(7), protocol.BlockUsage{WorkReport: protocol.WorkReport{}}).Uint64())
 }
 
 func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
@@ -74,7 +84,7 @@ func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
 		"discarded runs occupy a worker":  {[]entry{dependent, independent, independent, independent}, 200},
 		"discarded runs occupy all three": {[]entry{dependent, dependent, dependent, independent, independent}, 203},
 	} {
-		tally := getMeteredRules(t).NewWorkTally()
+		tally := getRules(t, 2).NewWorkTally()
 		for _, added := range test.entries {
 			tally.AddEntry(added.gasLimit, protocol.TransactionWork{Work: protocol.Work{Serial: added.serial}, Parallel: added.parallel})
 		}
@@ -83,8 +93,8 @@ func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
 }
 
 func TestWorkReportEncodingKeepsAnOverdraft(t *testing.T) {
-	limit := getMeteredRules(t).MaxBudget
-	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, ParallelClasses: 1<<31 + 1}
+	limit := getRules(t, 2).MaxBudget
+	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, IsFull: true, ParallelClasses: 1<<31 + 1}
 	require.Equal(t, report, protocol.DecodeWorkReport(report.Encode()))
 }
 
@@ -104,9 +114,9 @@ func TestUnusedGasOfTransfersAddsNoSerialWork(t *testing.T) {
 
 func TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit(t *testing.T) {
 	const initialFee, gasLimit = 100 * params.GWei, 30_000_000
-	rules := protocol.GetCurrentRules()
+	rules := getRules(t, 3)
 	for _, interval := range []int64{100, 500, 2000} {
-		budget := rules.AccrueBudget(protocol.Work{}, interval)
+		budget := accrueBudget(rules, protocol.Work{}, protocol.Timestamp(interval))
 		for usedThirds, expectedFee := range map[int64]int64{3: 2 * initialFee, 2: initialFee, 0: initialFee / 4} {
 			for _, usage := range []protocol.BlockUsage{
 				{WorkReport: protocol.WorkReport{Paid: protocol.Work{Total: budget.Total * usedThirds / 3}}},
@@ -117,7 +127,7 @@ func TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit(t *testing.T) {
 				usage.ElapsedMilliseconds, usage.GasLimit = interval, gasLimit
 				fee := big.NewInt(initialFee)
 				for range rules.FeeDoublingMilliseconds / interval {
-					fee = rules.ComputeNextBaseFee(fee, usage)
+					fee = newCapacity(rules).ComputeNextBaseFee(fee, usage)
 				}
 				require.InEpsilon(t, expectedFee, fee.Int64(), 1e-4, "%+v", usage)
 			}
@@ -126,7 +136,7 @@ func TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit(t *testing.T) {
 }
 
 func TestFullBlockAfterAnOutageRaisesTheBaseFeeByAtMostFifteenPercent(t *testing.T) {
-	rules := protocol.GetCurrentRules()
+	rules := getRules(t, 3)
 	usage := protocol.BlockUsage{WorkReport: protocol.WorkReport{Paid: rules.MaxBudget.Scale(2), ElapsedMilliseconds: 1<<31 - 1}, GasUsed: 1 << 40, GasLimit: 1 << 40}
-	require.InEpsilon(t, 1.1487*params.GWei, rules.ComputeNextBaseFee(big.NewInt(params.GWei), usage).Int64(), 1e-4)
+	require.InEpsilon(t, 1.1487*params.GWei, newCapacity(rules).ComputeNextBaseFee(big.NewInt(params.GWei), usage).Int64(), 1e-4)
 }

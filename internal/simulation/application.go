@@ -43,10 +43,8 @@ func (r payloadRegistry) findPayload(encoding []byte) *protocol.SealedPayload {
 // application holds the transaction path and the pin and checkpoint machines of a process. Execution
 // takes time and follows nonces and work. The hash of a block is that of its payload.
 type application struct {
-	path     transactionpath.Path
-	ordering transactionpath.Ordering
-	// backlog is the backpressure of ordering, which a liar switches off.
-	backlog       *ordering.BacklogMeter
+	path          transactionpath.Path
+	ordering      transactionpath.Ordering
 	isBuilding    bool
 	inboxes       map[inboxID]*inbox
 	chain         *mempooltest.Chain
@@ -79,7 +77,6 @@ func (p *process) startApplication(previous *process) {
 	}
 	if previous != nil && previous.isValidator() {
 		p.chain, p.path, p.pending, p.receiptHeight = previous.chain, previous.path, previous.pending, previous.receiptHeight
-		previous.executor.abandonRuns()
 		p.path.EnterEpoch(p.network, p.self)
 	} else {
 		p.chain = p.ledger.NewChain()
@@ -92,8 +89,9 @@ func (p *process) startApplication(previous *process) {
 	p.ordering = p.path.NewOrdering(transactionpath.Epoch{
 		Network: p.network, Self: p.self, Log: services{p}, Executor: services{p},
 		Pins: pinSource{services{p}}, Anchors: emptyAnchors{}, Changes: changeSource{p}, GetNetworkTime: p.getPayloadClock,
+		Acknowledgements: checkpoint.Acknowledgements{GetLatest: p.certifier.NetworkCertified, GetFinalized: p.getLastDelivered, Send: p.reportAcknowledgement},
 	})
-	p.backlog, p.ordering.Application.Mempool = p.ordering.Application.Backlog, lyingMempool{p.ordering.Application.Mempool, p}
+	p.ordering.Application.Mempool = lyingMempool{p.ordering.Application.Mempool, p}
 	p.scheduleTick(0)
 }
 
@@ -102,7 +100,7 @@ func (p *process) buildPayload(parentEncoding []byte) []byte {
 		return encoding
 	}
 	p.isBuilding = true
-	encoding, err := p.selectApplication().BuildPayload(context.Background(), parentEncoding)
+	encoding, err := p.ordering.Application.BuildPayload(context.Background(), parentEncoding)
 	p.isBuilding = false
 	p.chargeCPU(time.Duration(len(encoding)*p.config.PayloadScale) * payloadByteTime)
 	p.recordViolation(p.host, err)
@@ -117,7 +115,7 @@ func (p *process) verifyPayload(parentEncoding, encoding []byte) error {
 		return errkind.ErrUnavailable
 	}
 	p.chargeCPU(time.Duration(len(encoding)*p.config.PayloadScale) * payloadByteTime)
-	return p.selectApplication().VerifyPayload(context.Background(), parentEncoding, encoding)
+	return p.ordering.Application.VerifyPayload(context.Background(), parentEncoding, encoding)
 }
 
 func (p *process) deliverPayload(encoding []byte) error {
@@ -125,7 +123,7 @@ func (p *process) deliverPayload(encoding []byte) error {
 	if err := p.checker.checkDelivery(p.now, parent, payload); err != nil {
 		return err
 	}
-	if err := p.selectApplication().DeliverPayload(context.Background(), encoding); err != nil || payload == parent {
+	if err := p.ordering.Application.DeliverPayload(context.Background(), encoding); err != nil || payload == parent {
 		return err
 	}
 	if payload.Change != nil && len(p.history.chain) > chainLength {

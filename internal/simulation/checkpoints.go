@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -31,11 +32,16 @@ func (p *process) sendCheckpointMessage(message checkpoint.Message, recipients .
 	}
 }
 
+func (p *process) reportAcknowledgement(leader quorum.ValidatorIndex, encoding []byte) {
+	var message checkpoint.Message
+	p.recordViolation(p.host, rlp.DecodeBytes(encoding, &message))
+	p.sendCheckpointMessage(message, leader)
+}
+
 // publishCertificates follows every change of the certifier.
 func (p *process) publishCertificates() {
 	if height := p.certifier.GetNetworkHeight(); height > p.networkHeight {
 		p.networkHeight = height
-		p.path.ObserveNetworkHeight(height)
 		p.observeExecutedHeight(height)
 	}
 	if height := p.certifier.Certified().Height; height > p.receiptHeight {

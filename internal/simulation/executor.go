@@ -21,21 +21,12 @@ type blockRun struct {
 	remaining                     time.Duration
 	threads                       float64
 	isStarted, isDone, isCanceled bool
-	recordEnd                     func(isComplete bool)
 }
 
 // executor runs each payload once its parent has run, also before it is finalized.
 type executor struct {
 	// finalized holds the delivered payloads above the head, in order, and speculative the proposals.
 	finalized, speculative []*blockRun
-	running                []*blockRun
-}
-
-// abandonRuns reports the end of the runs whose process has ended, to a path that outlasts it.
-func (e *executor) abandonRuns() {
-	for _, run := range e.running {
-		run.recordEnd(false)
-	}
 }
 
 func (p *process) speculate(payload *protocol.SealedPayload) {
@@ -93,11 +84,7 @@ func (p *process) startRun(run *blockRun) {
 	run.isStarted = true
 	run.remaining, run.threads = p.computeExecutionCost(run.payload)
 	startedAt := p.now
-	p.executor.running = append(p.executor.running, run)
-	run.recordEnd = p.path.ObserveExecution(run.payload)
 	p.runSlice(run, func() {
-		p.executor.running = slices.DeleteFunc(p.executor.running, func(other *blockRun) bool { return other == run })
-		run.recordEnd(!run.isCanceled)
 		if !run.isCanceled {
 			run.isDone, p.executionTimes[run.payload.Hash] = true, p.now-startedAt
 			p.chain.Speculate(run.payload)

@@ -44,15 +44,19 @@ type lyingMempool struct {
 	process *process
 }
 
-func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) (selected [][]byte) {
+func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, acknowledgedHeight protocol.Height) (lists protocol.TransactionLists) {
 	p, lies := m.process, m.process.host.payloadLies
 	switch {
 	case lies&Censorship != 0:
 	case p.host.poolLiar != nil:
-		selected = p.selectFalseTransactions()
+		lists[protocol.TipList] = p.selectFalseTransactions()
 	default:
-		selected = m.Mempool.SelectTransactions(parent, timestamp)
+		lists = m.Mempool.SelectTransactions(parent, timestamp, acknowledgedHeight)
 	}
+	if lies&(CostlyPayloads|JunkPayloads) != 0 { // In one list, the liar decides the order.
+		lists = protocol.TransactionLists{slices.Concat(lists[:]...)}
+	}
+	selected := lists[protocol.TipList]
 	if lies&CostlyPayloads != 0 {
 		selected = slices.Concat(p.listCostlyTransactions(), selected)
 	}
@@ -60,12 +64,12 @@ func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timesta
 		selected = slices.Concat(selected, parent.Transactions[:min(len(parent.Transactions), len(selected))], slices.Repeat([][]byte{encodeJunk(nil)}, junkCount))
 	}
 	if p.cpu == nil {
-		return append(selected, p.buildFiller(timestamp-parent.Timestamp))
+		selected = append(selected, p.buildFiller(timestamp-parent.Timestamp))
+	} else if p.host.isLiar() {
+		selected = truncateToLimits(selected, p.network.Limits)
 	}
-	if p.host.isLiar() {
-		return truncateToLimits(selected, p.network.Limits)
-	}
-	return selected
+	lists[protocol.TipList] = selected
+	return lists
 }
 
 func truncateToLimits(selected [][]byte, limits protocol.BlockLimits) [][]byte {
@@ -96,16 +100,6 @@ func (p *process) getPayloadClock() time.Time {
 		return p.getMonotonicTime().Add(-maxTimestampLag)
 	}
 	return p.getMonotonicTime().Add(p.host.clockOffset)
-}
-
-// selectApplication returns payload rules without backpressure for a validator that lies about transactions.
-func (p *process) selectApplication() *ordering.Application {
-	application := p.ordering.Application
-	application.Backlog = p.backlog
-	if p.host.poolLiar != nil || p.host.payloadLies != 0 {
-		application.Backlog = nil
-	}
-	return application
 }
 
 func (h *host) isLiar() bool { return h.lie != NoLie || h.isDutyLiar() || h.payloadLies != 0 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,9 +57,10 @@ type limitedMempool struct {
 	maxCount int
 }
 
-func (m limitedMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte {
-	selected := m.Mempool.SelectTransactions(parent, timestamp)
-	return selected[:min(len(selected), m.maxCount)]
+func (m limitedMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, acknowledgedHeight protocol.Height) protocol.TransactionLists {
+	lists := m.Mempool.SelectTransactions(parent, timestamp, acknowledgedHeight)
+	selected := slices.Concat(lists[:]...)
+	return protocol.TransactionLists{selected[:min(len(selected), m.maxCount)]}
 }
 
 func setDutyWait(wait time.Duration) func(*transactionpath.Ordering) {

@@ -92,7 +92,10 @@ func (c *Certifier) Certified() protocol.CertifiedCheckpoint { return c.weak.mat
 // QuorumCertified is Certified with q votes.
 func (c *Certifier) QuorumCertified() protocol.CertifiedCheckpoint { return c.full.matched }
 
-// GetNetworkHeight returns the highest height with f+1 votes, which this node need not have executed.
+// NetworkCertified returns the highest checkpoint with f+1 votes, which this node need not have executed.
+func (c *Certifier) NetworkCertified() protocol.CertifiedCheckpoint { return c.weak.highest }
+
+// GetNetworkHeight returns the height of NetworkCertified.
 func (c *Certifier) GetNetworkHeight() protocol.Height { return c.weak.highest.Height }
 
 // CastVote sends and counts this validator's vote.

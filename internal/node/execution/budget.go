@@ -8,11 +8,17 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/node/execution/state"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// ErrBudgetExhausted is the reason for skipping the entries that follow the end of a block's work budget.
-var ErrBudgetExhausted = errors.New("the work budget of the block is exhausted")
+var (
+	// ErrBudgetExhausted is the reason for skipping the entries that follow the end of a block's work budget or window.
+	ErrBudgetExhausted = errors.New("the work budget of the block is exhausted")
+	// ErrSkipLimitReached is the reason for skipping an entry that follows too many skipped ones.
+	ErrSkipLimitReached = errors.New("too many earlier transactions of the payload were skipped")
+)
 
 // isDeferral reports whether the reason for a skip depends on where a leader ordered the transaction.
 func isDeferral(reason error) bool {
@@ -20,38 +26,57 @@ func isDeferral(reason error) bool {
 		errors.Is(reason, core.ErrNonceTooHigh) || errors.Is(reason, core.ErrFeeCapTooLow) || errors.Is(reason, core.ErrGasLimitReached)
 }
 
-// ComputeNextBaseFee returns the base fee of a child of parent that has the given rules.
-func ComputeNextBaseFee(rules *protocol.Rules, parent *Header) *big.Int {
-	if !rules.IsMetered {
+// CheckRoom returns the reason to skip all further entries of the block of meter without examining them, or nil.
+func CheckRoom(meter *protocol.BlockMeter) error {
+	switch {
+	case !meter.HasRoom():
+		return ErrBudgetExhausted
+	case !meter.HasSkipAllowance():
+		return ErrSkipLimitReached
+	}
+	return nil
+}
+
+// ComputeNextBaseFee returns the base fee of a child of parent that has the given capacity.
+func ComputeNextBaseFee(capacity *protocol.Capacity, parent *Header) *big.Int {
+	if !capacity.Rules.IsMetered {
 		return eip1559.CalcBaseFee(&params.ChainConfig{LondonBlock: new(big.Int)}, parent.Header)
 	}
-	return rules.ComputeNextBaseFee(parent.BaseFee, parent.GetUsage())
+	return capacity.ComputeNextBaseFee(parent.BaseFee, parent.GetUsage())
 }
 
-// blockBudget tracks the work of one block. Under rules that are not metered it counts nothing.
+// blockBudget connects one block to its meter.
 type blockBudget struct {
-	rules               *protocol.Rules
-	elapsedMilliseconds int64
-	parallelClasses     uint32
-	gains               classGains
-	initial             protocol.Work
-	// paid excludes skipped entries, so that a leader cannot raise the base fee with them.
-	all, paid *protocol.WorkTally
+	rules *protocol.Rules
+	// meter is nil under rules that are not metered.
+	meter           *protocol.BlockMeter
+	parentBalance   protocol.Balance
+	parallelClasses uint32
+	gains           classGains
 }
 
-func newBlockBudget(rules *protocol.Rules, parent *Block, timestamp protocol.Timestamp) *blockBudget {
-	elapsed := timestamp.CountMillisecondsSince(parent.Payload.Timestamp)
-	return &blockBudget{
-		rules: rules, elapsedMilliseconds: elapsed, initial: rules.AccrueBudget(parent.GetWorkReport().Remaining, elapsed),
-		parallelClasses: parent.GetWorkReport().ParallelClasses, all: rules.NewWorkTally(), paid: rules.NewWorkTally(),
+// newBlockBudget reads the window from transition, in which no transaction has run.
+func newBlockBudget(capacity *protocol.Capacity, parent *Block, transition *state.Transition, payload *protocol.SealedPayload) (*blockBudget, error) {
+	budget := &blockBudget{rules: capacity.Rules, parentBalance: parent.GetBalance(), parallelClasses: parent.GetWorkReport().ParallelClasses}
+	if capacity.Rules.HasWindow {
+		overlay := transition.NewOverlay()
+		system.NewRecords(overlay).LoadWindow(&budget.parentBalance)
+		if err := overlay.CheckReads(); err != nil {
+			return nil, err
+		}
 	}
+	if capacity.Rules.IsMetered {
+		budget.meter = capacity.BeginBlock(budget.parentBalance, payload.Timestamp, payload.AcknowledgedHeight)
+	}
+	return budget, nil
 }
 
-// addTransaction returns work after moving to Serial what the schedule does not do in parallel.
+// addTransaction returns the work of result after moving to Serial what the schedule does not do in parallel.
 // isCodeless means that the transaction runs no code, in its turn or ahead of it.
-func (b *blockBudget) addTransaction(included *task, work protocol.TransactionWork, isIndependent, isCodeless bool) protocol.TransactionWork {
-	if !b.rules.IsMetered {
-		return work
+func (b *blockBudget) addTransaction(list protocol.List, included *task, result *outcome, isIndependent, isCodeless bool) (protocol.TransactionWork, protocol.Charge) {
+	work := result.work
+	if b.meter == nil {
+		return work, protocol.Charge{}
 	}
 	if included.message.GasLimit < b.rules.MinParallelGas {
 		b.gains.addTransaction(b.rules, included.callClass, work.Parallel, isIndependent)
@@ -61,29 +86,48 @@ func (b *blockBudget) addTransaction(included *task, work protocol.TransactionWo
 			work.Parallel = 0
 		}
 	}
-	addToTally(b.all, included, work)
-	addToTally(b.paid, included, work)
-	return work
+	entry := describeEntry(included, len(included.transaction.Raw))
+	entry.Work, entry.GasUsed = work, result.gasUsed
+	return work, b.meter.AddPaid(list, entry)
 }
 
 func (b *blockBudget) addSkippedEntry(skipped *task, byteCount int) {
-	if rates := b.rules.Rates; b.rules.IsMetered {
-		addToTally(b.all, skipped, protocol.TransactionWork{Work: rates.SkippedEntry.Add(rates.EntryByte.Scale(int64(byteCount)))})
+	if b.meter != nil {
+		b.meter.AddSkipped(describeEntry(skipped, byteCount))
 	}
 }
 
-func addToTally(tally *protocol.WorkTally, added *task, work protocol.TransactionWork) {
-	if added.optimistic != nil {
-		tally.AddParallelEntry(added.message.GasLimit, work)
-	} else {
-		tally.AddEntry(0, work)
+func describeEntry(described *task, byteCount int) protocol.Entry {
+	entry := protocol.Entry{RunsAhead: described.optimistic != nil, ByteCount: byteCount}
+	if entry.RunsAhead {
+		entry.GasLimit = described.message.GasLimit
 	}
+	return entry
 }
 
-func (b *blockBudget) getRemaining() protocol.Work { return b.initial.Subtract(b.all.Sum) }
+// closeBlock sets the accounting fields of block, and writes the window to transition. It follows the last transaction.
+func (b *blockBudget) closeBlock(block *Block, transition *state.Transition) error {
+	if b.meter == nil {
+		return nil
+	}
+	balance := b.meter.BuildBalance()
+	block.Window, block.TipLead = balance.Window, balance.TipLead
+	if !b.rules.HasWindow {
+		return nil
+	}
+	overlay := transition.NewOverlay()
+	system.NewRecords(overlay).StoreWindow(b.parentBalance, balance)
+	var effects state.Effects
+	overlay.ExtractEffects(&effects)
+	if err := overlay.CheckReads(); err != nil {
+		return err
+	}
+	transition.ApplyEffects(&effects)
+	return nil
+}
 
 func (b *blockBudget) buildReport() protocol.WorkReport {
-	return protocol.WorkReport{
-		Paid: b.paid.Sum, Remaining: b.getRemaining(), ElapsedMilliseconds: b.elapsedMilliseconds, ParallelClasses: b.gains.updateClasses(b.parallelClasses),
-	}
+	report := b.meter.BuildReport()
+	report.ParallelClasses = b.gains.updateClasses(b.parallelClasses)
+	return report
 }

@@ -69,9 +69,6 @@ type Config struct {
 	// TraceQuery, if set, receives each precompile call that a block's query digest covers, in call
 	// order. It must not retain the slices of call. It implies one thread. Do not combine it with Speculate.
 	TraceQuery func(transactionHash common.Hash, call precompile.Call)
-	// ObserveExecution, if set, is called before the transactions of payload run, speculatively or not. Its result is
-	// called once the block is sealed or abandoned. Neither may block.
-	ObserveExecution func(payload *protocol.SealedPayload) (recordEnd func(isComplete bool))
 }
 
 func (c Config) buildBlockStoreConfig() chainstore.Config {
@@ -135,15 +132,14 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain := &Chain{
 		processor: &processor{
-			network:          config.Network,
-			chainConfig:      NewChainConfig(config.Network),
-			transactions:     config.Transactions,
-			views:            config.Views,
-			threadCount:      config.countThreads(),
-			jumpDests:        core.NewJumpDestCache(),
-			observeExecution: config.ObserveExecution,
-			traceQuery:       config.TraceQuery,
-			unpaidRuns:       newUnpaidRunLimiter(),
+			network:      config.Network,
+			chainConfig:  NewChainConfig(config.Network),
+			transactions: config.Transactions,
+			views:        config.Views,
+			threadCount:  config.countThreads(),
+			jumpDests:    core.NewJumpDestCache(),
+			traceQuery:   config.TraceQuery,
+			unpaidRuns:   newUnpaidRunLimiter(),
 		},
 		stores:       stores,
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),

@@ -30,8 +30,6 @@ type processor struct {
 	jumpDests    vm.JumpDestCache
 	traceQuery   func(common.Hash, precompile.Call)
 	unpaidRuns   *unpaidRunLimiter
-	// observeExecution may be nil.
-	observeExecution func(*protocol.SealedPayload) func(isComplete bool)
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 }
@@ -85,15 +83,14 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	if err != nil {
 		return nil, err
 	}
-	header := newHeader(network, payload)
-	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(rules, parent.ExtractHeader())
+	header, capacity := newHeader(network, payload), protocol.NewCapacity(rules, network.Limits, 0)
+	header.ParentHash, header.BaseFee = parent.Hash(), ComputeNextBaseFee(capacity, parent.ExtractHeader())
 	environment, transition := p.newEnvironment(rules, header, view), parent.state.BeginTransition()
 	builder := &blockBuilder{
 		environment: environment,
 		processor:   p,
 		transition:  transition,
 		machine:     environment.newMachine(ctx, transition.NewOverlay()),
-		budget:      newBlockBudget(rules, parent.Block, payload.Timestamp),
 		queryDigest: sha256.New(),
 		hasher:      startBodyHasher(header, p.transactions.signer, 1+len(payload.Transactions)),
 		block:       &Block{Payload: payload.PayloadHeader},
@@ -104,12 +101,11 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	if err := builder.applySystemStep(parent.Payload.Pin, payload); err != nil {
 		return nil, err
 	}
-	if p.observeExecution != nil {
-		recordEnd := p.observeExecution(payload)
-		defer func() { recordEnd(block != nil) }()
+	if builder.budget, err = newBlockBudget(capacity, parent.Block, transition, payload); err != nil {
+		return nil, err
 	}
 	startTime := time.Now()
-	if err := builder.applyTransactions(ctx, payload.Transactions, decoder); err != nil {
+	if err := builder.applyTransactions(ctx, &payload.Payload, decoder); err != nil {
 		return nil, err
 	}
 	block = builder.sealBlock()

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -65,7 +66,7 @@ func (m *Machine) advanceHead(latest *execution.Block) (*chainHead, error) {
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	nextBaseFee := execution.ComputeNextBaseFee(m.capacity.rules, latest.ExtractHeader())
+	nextBaseFee := execution.ComputeNextBaseFee(protocol.NewCapacity(m.capacity.rules, m.capacity.limits, 0), latest.ExtractHeader())
 	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
 	for hasSkippedBlocks && len(m.table.accounts) > 0 {
 		m.table.removeEntry(m.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))

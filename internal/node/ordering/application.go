@@ -2,7 +2,7 @@
 // and stores the finalized ones.
 //
 // Validity needs no EVM state and no output index, so reorgs and catch-up stay off the voting path.
-// Execution delays a vote only while the whole network has a backlog: see BacklogMeter.
+// No vote waits for execution: the window of protocol.BlockMeter bounds the work that it has left.
 package ordering
 
 import (
@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/pin"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -51,7 +50,9 @@ type Anchors interface {
 
 // Mempool selects the transactions of a proposal, and learns which ones are already ordered.
 type Mempool interface {
-	SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp) [][]byte
+	// SelectTransactions returns the entries of the child of parent at timestamp. f+1 validators have executed
+	// acknowledgedHeight, which with protocol.Rules.HasWindow is the acknowledged height of that child.
+	SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, acknowledgedHeight protocol.Height) protocol.TransactionLists
 	ObservePayload(payload *protocol.SealedPayload)
 	FinalizePayload(payload *protocol.SealedPayload)
 }
@@ -62,7 +63,7 @@ type Executor interface {
 }
 
 // Application implements consensus.Application for the epoch of Network. Each epoch has its own engine, for which
-// the epoch's parent payload has height 0. All exported fields but GetPendingChange and Backlog are required.
+// the epoch's parent payload has height 0. All exported fields but GetPendingChange and GetAcknowledgement are required.
 type Application struct {
 	Network  *protocol.Network
 	Log      Log
@@ -75,8 +76,8 @@ type Application struct {
 	ObserveProposal func(*protocol.Payload)
 	// GetPendingChange returns a change that Network.VerifyChange accepts, or nil.
 	GetPendingChange func() *protocol.SignedChange
-	// Backlog must be nil on a follower, which verifies only finalized payloads.
-	Backlog *BacklogMeter
+	// GetAcknowledgement returns the highest checkpoint with f+1 votes of the epoch, or the zero value.
+	GetAcknowledgement func() protocol.CertifiedCheckpoint
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
@@ -107,9 +108,16 @@ func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp proto
 	payload := parent.NewChild(timestamp)
 	payload.Pin, payload.PinProof = a.Pins.SelectPin(parent.PayloadHeader)
 	payload.AnchorClaim = a.Anchors.SelectClaim(parent, payload.Pin.BlockRef)
-	if a.Backlog.estimateBacklog(parent.Height) <= maxProposedBacklog {
-		payload.Transactions = a.Mempool.SelectTransactions(parent, payload.Timestamp)
+	var certified protocol.CertifiedCheckpoint
+	if a.GetAcknowledgement != nil {
+		certified = a.GetAcknowledgement()
 	}
+	payload.Acknowledge(certified)
+	acknowledgedHeight := payload.AcknowledgedHeight
+	if payload.RulesVersion < protocol.MinWindowRulesVersion {
+		acknowledgedHeight = max(certified.Height, a.Network.GetFirstHeight()-1)
+	}
+	payload.SetLists(a.Mempool.SelectTransactions(parent, payload.Timestamp, acknowledgedHeight))
 	return payload
 }
 
@@ -134,9 +142,6 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	}
 	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
 		return err
-	}
-	if backlog := a.Backlog.estimateBacklog(parent.Height); backlog > maxVotedBacklog && len(sealed.Transactions) > 0 {
-		return fmt.Errorf("%w: %s below payload %d, the limit is %s", consensus.ErrBacklog, backlog, sealed.Height, maxVotedBacklog)
 	}
 	// The clock comes last, because a *consensus.ClockError implies that the payload is valid.
 	if err := CheckClock(parent.Timestamp, &sealed.Payload, a.getTimestamp()); err != nil {
@@ -163,7 +168,6 @@ func (a *Application) DeliverPayload(ctx context.Context, encodings ...[]byte) e
 	}
 	// Appending starts execution, which the mempool expects only for a payload that it knows.
 	for _, sealed := range payloads {
-		a.Backlog.recordPayload(sealed, true)
 		a.Mempool.FinalizePayload(sealed)
 	}
 	return a.Log.Append(payloads...)
@@ -242,7 +246,6 @@ func (a *Application) ReadPayload(height protocol.Height) ([]byte, error) {
 func (a *Application) announceProposal(payload *protocol.SealedPayload) {
 	a.getVerifiedHash(payload.Height).Store(new(payload.Hash))
 	a.recentPayloads[payload.Height%protocol.Height(len(a.recentPayloads))].Store(payload)
-	a.Backlog.recordPayload(payload, false)
 	a.Executor.Speculate(payload)
 	a.Mempool.ObservePayload(payload)
 	a.ObserveProposal(&payload.Payload)

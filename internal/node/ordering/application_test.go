@@ -42,8 +42,8 @@ func (*fakeServices) SelectClaim(*protocol.SealedPayload, bitcoin.BlockRef) *pro
 	return nil
 }
 
-func (f *fakeServices) SelectTransactions(*protocol.SealedPayload, protocol.Timestamp) [][]byte {
-	return f.transactions
+func (f *fakeServices) SelectTransactions(*protocol.SealedPayload, protocol.Timestamp, protocol.Height) protocol.TransactionLists {
+	return protocol.TransactionLists{f.transactions}
 }
 func (*fakeServices) ObservePayload(*protocol.SealedPayload) {}
 func (f *fakeServices) FinalizePayload(payload *protocol.SealedPayload) {

@@ -58,7 +58,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 		if err != nil {
 			return nil, requireBlock(newestID, err)
 		}
-		rules, err := getChildRules(chain, newest)
+		child, err := getChildPayload(chain, newest)
 		if err != nil {
 			return nil, err
 		}
@@ -70,7 +70,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 				return nil, err
 			}
 		}
-		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(execution.ComputeNextBaseFee(rules, newest)))
+		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(execution.ComputeNextBaseFee(chain.getCapacity(child), newest)))
 		if tip, isCongested := api.server.suggestTip(chain); isCongested && newest.Payload.Height+maxTipWindowBlocks > chain.latest {
 			history.raiseRewards(tip)
 		}
@@ -78,15 +78,18 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 	})
 }
 
-func getChildRules(chain snapshot, parent *execution.Header) (*protocol.Rules, error) {
+// getChildPayload returns a header with the rules version and the epoch of the child of parent.
+func getChildPayload(chain snapshot, parent *execution.Header) (protocol.PayloadHeader, error) {
 	if parent.Payload.Height == chain.latest {
-		return parent.Payload.GetActiveRules(), nil
+		child := parent.Payload
+		child.RulesVersion = child.GetActiveRules().Version
+		return child, nil
 	}
 	child, err := chain.executed.GetHeader(parent.Payload.Height + 1)
 	if err != nil {
-		return nil, err
+		return protocol.PayloadHeader{}, err
 	}
-	return protocol.GetRules(child.Payload.RulesVersion)
+	return child.Payload, nil
 }
 
 // raiseRewards serves clients such as Foundry, which tip a low percentile of the last rewards. In a
@@ -116,7 +119,7 @@ func (h *feeHistoryJSON) appendBlock(chain snapshot, id pinapi.BlockID, percenti
 	h.BaseFees = append(h.BaseFees, (*hexutil.Big)(header.BaseFee))
 	usedRatio := float64(header.GasUsed) / float64(header.GasLimit)
 	if usage := header.GetUsage(); usage.ElapsedMilliseconds > 0 {
-		usedRatio = computeBudgetShare(header.Payload.GetActiveRules().ComputeUsedMicroseconds(usage), usage.ElapsedMilliseconds)
+		usedRatio = computeBudgetShare(chain.getCapacity(header.Payload).ComputeUsedMicroseconds(usage), usage.ElapsedMilliseconds)
 	}
 	h.GasUsedRatios = append(h.GasUsedRatios, usedRatio)
 	if len(percentiles) == 0 {

@@ -19,6 +19,7 @@ import (
 // snapshot is the chain up to the height that was certified when a request began. Its methods
 // return errNullResult for a block or transaction above that height, as for an unknown one.
 type snapshot struct {
+	epochs   *protocol.Epochs
 	executed *execution.Chain
 	latest   protocol.Height
 	// isUnconfirmed is set if later blocks may have been final when the request arrived.
@@ -46,7 +47,13 @@ func isBlockTag(id pinapi.BlockID) bool {
 // takeSnapshot must follow Checkpoints.CheckCurrent: in the other order, a height from before the
 // node became current could pass as the latest.
 func (s *Server) takeSnapshot() snapshot {
-	return snapshot{executed: s.config.Chain, latest: s.config.Checkpoints.Certified().Load().Height}
+	return snapshot{epochs: s.config.Network.Epochs, executed: s.config.Chain, latest: s.config.Checkpoints.Certified().Load().Height}
+}
+
+// getCapacity returns the capacity of an executed block, or of its child in the same epoch.
+func (s snapshot) getCapacity(payload protocol.PayloadHeader) *protocol.Capacity {
+	rules, _ := protocol.GetRules(payload.RulesVersion) // This binary has executed the block.
+	return protocol.NewCapacity(rules, s.epochs.List()[payload.Epoch].Limits, 0)
 }
 
 func (s snapshot) resolveHeight(id pinapi.BlockID) (protocol.Height, error) {

@@ -81,7 +81,7 @@ func listTipWindow(chain snapshot) (blocks []*execution.Block, areFull bool) {
 		}
 		blocks = append(blocks, block)
 		usage := block.ExtractHeader().GetUsage()
-		usedMicroseconds += block.Payload.GetActiveRules().ComputeUsedMicroseconds(usage)
+		usedMicroseconds += chain.getCapacity(block.Payload).ComputeUsedMicroseconds(usage)
 		executionTime, elapsedMilliseconds = executionTime+block.ExecutionTime, elapsedMilliseconds+usage.ElapsedMilliseconds
 		// A machine counts as at most maxSlowdown times slower than the budget, so that a pause is no congestion.
 		const maxSlowdown = 4

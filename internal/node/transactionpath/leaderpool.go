@@ -12,12 +12,11 @@ import (
 // maxLeaderLag is the chain time by which a leader's execution may trail that of f+1 validators.
 const maxLeaderLag = 2 * time.Second
 
-// LeaderPool is the Path in which entry nodes forward to the leader's pool, and each validator measures the execution backlog.
+// LeaderPool is the Path in which entry nodes forward to the leader's pool.
 type LeaderPool struct {
 	*mempool.Machine
-	config  mempool.Config
-	chain   mempool.Chain
-	backlog *ordering.BacklogMeter
+	config mempool.Config
+	chain  mempool.Chain
 }
 
 var _ Path = (*LeaderPool)(nil)
@@ -26,7 +25,6 @@ var _ Path = (*LeaderPool)(nil)
 func New(config mempool.Config, environment mempool.Environment) *LeaderPool {
 	return &LeaderPool{
 		Machine: mempool.NewMachine(config, environment), config: config, chain: environment.Chain,
-		backlog: ordering.NewBacklogMeter(config.BlockInterval, config.Now),
 	}
 }
 
@@ -46,11 +44,9 @@ func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 		GetTransactionWait: p.GetInclusionWait, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
 	})
 	application := &ordering.Application{
-		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: p.Machine, Executor: epoch.Executor,
+		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: singleListMempool{p.Machine}, Executor: epoch.Executor,
 		Now: epoch.GetNetworkTime, ObserveProposal: duties.ObserveProposal, GetPendingChange: epoch.Changes.GetPendingChange,
-	}
-	if int(epoch.Self) < epoch.Network.ValidatorSet.Size() {
-		application.Backlog = p.backlog
+		GetAcknowledgement: epoch.Acknowledgements.GetAcknowledgement,
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
 }
@@ -64,15 +60,11 @@ func (p *LeaderPool) IsUnfitToLead() bool {
 // ObserveLeaders implements Path.
 func (p *LeaderPool) ObserveLeaders(term uint64) {
 	p.ObserveLeaderChange()
-	p.backlog.ObserveTerm(term)
 }
 
-// ObserveExecution implements Path.
-func (p *LeaderPool) ObserveExecution(payload *protocol.SealedPayload) (recordEnd func(isComplete bool)) {
-	return p.backlog.ObserveExecution(payload)
-}
+// singleListMempool proposes only a tip list.
+type singleListMempool struct{ *mempool.Machine }
 
-// ObserveNetworkHeight implements Path.
-func (p *LeaderPool) ObserveNetworkHeight(height protocol.Height) {
-	p.backlog.ObserveNetworkHeight(height)
+func (m singleListMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, _ protocol.Height) protocol.TransactionLists {
+	return protocol.TransactionLists{m.Machine.SelectTransactions(parent, timestamp)}
 }

@@ -37,10 +37,6 @@ type Path interface {
 	ObserveConnection(peer quorum.ValidatorIndex)
 	// ObserveLeaders reports a change of the term or of mempool.Config.NextLeaders.
 	ObserveLeaders(term uint64)
-	// ObserveExecution is execution.Config.ObserveExecution.
-	ObserveExecution(payload *protocol.SealedPayload) (recordEnd func(isComplete bool))
-	// ObserveNetworkHeight reports the height that f+1 validators have executed, as soon as it rises.
-	ObserveNetworkHeight(height protocol.Height)
 }
 
 // Submission is an accepted transaction.
@@ -70,16 +66,23 @@ type Changes interface {
 	duty.Source
 }
 
+// Acknowledgements is what a path needs of checkpoint.Acknowledgements.
+type Acknowledgements interface {
+	GetAcknowledgement() protocol.CertifiedCheckpoint
+	duty.Source
+}
+
 // Epoch holds the services that a node builds anew for each epoch.
 type Epoch struct {
 	Network *protocol.Network
 	// Self is not below the number of validators on a follower.
-	Self     quorum.ValidatorIndex
-	Log      ordering.Log
-	Executor ordering.Executor
-	Pins     Pins
-	Anchors  Anchors
-	Changes  Changes
+	Self             quorum.ValidatorIndex
+	Log              ordering.Log
+	Executor         ordering.Executor
+	Pins             Pins
+	Anchors          Anchors
+	Changes          Changes
+	Acknowledgements Acknowledgements
 	// GetNetworkTime is the clock of payload timestamps.
 	GetNetworkTime func() time.Time
 }

@@ -25,6 +25,11 @@ type Block struct {
 	Works []protocol.TransactionWork
 	// EntryIndexes has the index in the payload of each transaction except that of the system. It is not stored.
 	EntryIndexes []int
+	// Charges has one entry for each of EntryIndexes. It is not stored.
+	Charges []protocol.Charge
+	// Window and TipLead are those of GetBalance. They are not stored here: with protocol.Rules.HasWindow, the state has them.
+	Window  []protocol.WindowEntry
+	TipLead time.Duration
 	// ExecutionTime is how long this node took to derive the block. It is not stored.
 	ExecutionTime time.Duration
 	// BatchVerifiedCount is the number of signatures for which hints saved this node a recovery. It is not stored.

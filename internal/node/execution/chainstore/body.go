@@ -26,7 +26,8 @@ var (
 type bodyRecord struct {
 	// InlineTransactions has the EIP-2718 encodings of the first transactions: usually only that of the system.
 	InlineTransactions [][]byte
-	// SkipCounts has, for each further transaction, the number of payload entries between it and the one before.
+	// SkipCounts has, for each further transaction, the number of payload entries between it and the one before,
+	// modulo 2^32: execution alternates between the two lists of a payload.
 	SkipCounts []uint32
 	// Senders take 10 compressed bytes each, and 69 µs to recover.
 	Senders []common.Address
@@ -51,20 +52,21 @@ func newBodyRecord(block *Block, entries [][]byte) *bodyRecord {
 	return record
 }
 
-// findEntryIndexes returns the ascending indexes in entries of the last transactions.
+// findEntryIndexes returns an index in entries for each of the last transactions.
 func findEntryIndexes(transactions types.Transactions, entries [][]byte) (entryIndexes []int) {
+	indexByEncoding := make(map[string]int, len(entries))
+	for index, entry := range entries {
+		indexByEncoding[string(entry)] = index
+	}
 	var encoding bytes.Buffer
 	for index := range slices.Backward(transactions) {
 		encoding.Reset()
 		transactions.EncodeIndex(index, &encoding)
-		for len(entries) > 0 && !bytes.Equal(entries[len(entries)-1], encoding.Bytes()) {
-			entries = entries[:len(entries)-1]
-		}
-		if len(entries) == 0 {
+		entryIndex, found := indexByEncoding[encoding.String()]
+		if !found {
 			break
 		}
-		entries = entries[:len(entries)-1]
-		entryIndexes = append(entryIndexes, len(entries))
+		entryIndexes = append(entryIndexes, entryIndex)
 	}
 	slices.Reverse(entryIndexes)
 	return entryIndexes
@@ -167,11 +169,13 @@ func (s *Store) readTransactions(height protocol.Height, record *bodyRecord) ([]
 		return nil, err
 	}
 	encodings := append(make([][]byte, 0, len(record.Senders)), record.InlineTransactions...)
+	var nextIndex uint32
 	for _, skipCount := range record.SkipCounts {
-		if int(skipCount) >= len(entries) {
+		index := nextIndex + skipCount
+		if int(index) >= len(entries) {
 			return nil, errkind.Corruptf("transaction %d of block %d is not in its payload", len(encodings), height)
 		}
-		encodings, entries = append(encodings, entries[skipCount]), entries[skipCount+1:]
+		encodings, nextIndex = append(encodings, entries[index]), index+1
 	}
 	return encodings, nil
 }

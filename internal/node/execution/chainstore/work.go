@@ -18,7 +18,21 @@ func (h *Header) GetWorkReport() protocol.WorkReport {
 
 // GetUsage returns what determines the base fee of the next block.
 func (h *Header) GetUsage() protocol.BlockUsage {
-	return protocol.BlockUsage{WorkReport: h.GetWorkReport(), GasUsed: h.GasUsed, GasLimit: h.GasLimit}
+	return buildUsage(&h.Payload, h.GetWorkReport(), h.GasUsed, h.GasLimit)
+}
+
+// GetUsage is like Header.GetUsage.
+func (b *Block) GetUsage() protocol.BlockUsage {
+	return buildUsage(&b.Payload, b.GetWorkReport(), b.GasUsed(), b.GasLimit())
+}
+
+func buildUsage(payload *protocol.PayloadHeader, report protocol.WorkReport, gasUsed, gasLimit uint64) protocol.BlockUsage {
+	return protocol.BlockUsage{WorkReport: report, GasUsed: gasUsed, GasLimit: gasLimit, UnacknowledgedCount: payload.Height - payload.AcknowledgedHeight}
+}
+
+// GetBalance returns what a child of b starts from. Its Window and TipLead are zero if b was read from disk.
+func (b *Block) GetBalance() protocol.Balance {
+	return protocol.Balance{Height: b.Height(), Timestamp: b.Payload.Timestamp, Remaining: b.GetWorkReport().Remaining, Window: b.Window, TipLead: b.TipLead}
 }
 
 func decodeWorkReport(payload *protocol.PayloadHeader, requestsHash *common.Hash) protocol.WorkReport {

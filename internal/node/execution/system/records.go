@@ -1,7 +1,7 @@
 // Package system implements the step that runs before a block's user transactions, and the
 // records that it keeps in the storage of the system account.
 //
-// Only ApplyPayload writes that storage or emits logs from Address: every call to Address reaches
+// Only ApplyPayload and StoreWindow write that storage or emit logs from Address: every call to Address reaches
 // the precompile, which does neither.
 package system
 
@@ -32,6 +32,8 @@ const (
 	keyReorgWord
 	keyStallCount
 	keyStall
+	keyTipLead
+	keyWindowEntry
 )
 
 // reorgWordCount is the length of a Reorg in the ABI, which is also its layout in storage.

@@ -75,7 +75,7 @@ type Ledger struct {
 // NewLedger returns a ledger at the genesis of network.
 func NewLedger(network *protocol.Network) *Ledger {
 	l := &Ledger{
-		IsUnfunded: make(map[common.Address]bool), network: network, Rules: protocol.GetCurrentRules(), signer: types.LatestSigner(execution.NewChainConfig(network)),
+		IsUnfunded: make(map[common.Address]bool), network: network, Rules: network.GetCapacity(0).Rules, signer: types.LatestSigner(execution.NewChainConfig(network)),
 		transactions: make(map[string]*execution.Transaction), specs: make(map[*execution.Transaction]Transaction),
 		nonceUpdates: make(map[common.Address][]nonceUpdate), locations: make(map[common.Hash]execution.TransactionLocation),
 	}
@@ -147,19 +147,23 @@ func (l *Ledger) MeasureLoad(payload *protocol.SealedPayload) protocol.Work {
 func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayload) *derivedBlock {
 	block := &derivedBlock{Block: &execution.Block{Payload: payload.PayloadHeader}, parent: parent, nonces: make(map[common.Address]uint64)}
 	block.Payload.RulesVersion, block.baseFee = l.Rules.Version, BaseFee
+	capacity := protocol.NewCapacity(l.Rules, l.network.Epochs.GetByHeight(payload.Height).Limits, 0)
 	if l.HasFeeMarket {
-		block.baseFee = execution.ComputeNextBaseFee(l.Rules, parent.ExtractHeader()).Int64()
+		block.baseFee = execution.ComputeNextBaseFee(capacity, parent.ExtractHeader()).Int64()
 	}
-	report := protocol.WorkReport{ElapsedMilliseconds: payload.Timestamp.CountMillisecondsSince(parent.Payload.Timestamp)}
-	report.Remaining = l.Rules.AccrueBudget(parent.GetWorkReport().Remaining, report.ElapsedMilliseconds)
+	meter, cursor := capacity.BeginBlock(parent.GetBalance(), payload.Timestamp, payload.AcknowledgedHeight), payload.NewEntryCursor()
 	var included []*types.Transaction
-	for _, raw := range payload.Transactions {
-		skipped := execution.SkippedTransaction{Reason: execution.ErrBudgetExhausted, IsDeferred: true}
+	for range payload.Transactions {
+		index, list := cursor.TakeEntry(meter)
+		raw := payload.Transactions[index]
 		transaction := l.transactions[string(raw)]
-		if report.Remaining.IsPositive() {
+		skipped := execution.SkippedTransaction{Reason: execution.CheckRoom(meter), IsDeferred: true, ByteCount: len(raw)}
+		if skipped.Reason == nil {
 			if skipped.IsDeferred, skipped.Reason = l.checkTransaction(block, transaction); skipped.Reason != nil {
-				work := l.Rules.Rates.SkippedEntry.Add(l.Rules.Rates.EntryByte.Scale(int64(len(raw))))
-				report.Remaining, block.load = report.Remaining.Subtract(work), block.load.Add(work)
+				block.load = block.load.Add(meter.AddSkipped(protocol.Entry{ByteCount: len(raw)}))
+				if transaction != nil {
+					skipped.Sender, skipped.Nonce, skipped.Cost = transaction.Sender, transaction.Nonce(), transaction.Cost()
+				}
 			}
 		}
 		if skipped.Reason != nil {
@@ -169,13 +173,15 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 		}
 		work, timePercent := l.specs[transaction].Work, cmp.Or(l.specs[transaction].TimePercent, 100)
 		block.load = block.load.Add(protocol.Work{Total: work.Total * timePercent / 100, Serial: work.Serial * timePercent / 100})
-		report.Paid, report.Remaining = report.Paid.Add(work), report.Remaining.Subtract(work)
+		entry := protocol.Entry{Work: protocol.TransactionWork{Work: work}, GasUsed: min(uint64(work.Total), transaction.Gas()), ByteCount: len(raw)}
+		block.EntryIndexes, block.Charges = append(block.EntryIndexes, index), append(block.Charges, meter.AddPaid(list, entry))
 		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
-		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, protocol.TransactionWork{Work: work})
-		block.Receipts = append(block.Receipts, &types.Receipt{GasUsed: min(uint64(work.Total), transaction.Gas())})
-		block.gasUsed += block.Receipts[len(block.Receipts)-1].GasUsed
+		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, entry.Work)
+		block.Receipts, block.gasUsed = append(block.Receipts, &types.Receipt{GasUsed: entry.GasUsed}), block.gasUsed+entry.GasUsed
 	}
-	l.sealBlock(block, payload, report, included)
+	balance := meter.BuildBalance()
+	block.Window, block.TipLead = balance.Window, balance.TipLead
+	l.sealBlock(block, payload, meter.BuildReport(), included)
 	return block
 }
 
