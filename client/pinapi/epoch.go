@@ -18,11 +18,17 @@ type Epoch struct {
 	Validators []Validator `json:"validators"`
 }
 
-// BlockLimits caps the transactions of one block.
+// BlockLimits is the capacity of an epoch.
 type BlockLimits struct {
 	Gas              uint64 `json:"gas"`
 	TransactionCount uint64 `json:"transactionCount"`
 	TransactionBytes uint64 `json:"transactionBytes"`
+	// The remaining fields are zero below rules version 4. The rates are work for each millisecond.
+	BlockIntervalMilliseconds uint64 `json:"blockIntervalMs,omitempty"`
+	WindowMilliseconds        uint64 `json:"windowMs,omitempty"`
+	TotalWorkRate             uint64 `json:"totalWorkPerMs,omitempty"`
+	SerialWorkRate            uint64 `json:"serialWorkPerMs,omitempty"`
+	ByteRate                  uint64 `json:"storedBytesPerMs,omitempty"`
 }
 
 // Validator is a member of an epoch's validator set.

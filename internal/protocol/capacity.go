@@ -55,7 +55,7 @@ func (l BlockLimits) validate(rulesVersion uint32) error {
 		return fmt.Errorf("the block interval, the window and the work rates are limits from rules version %d on, but rules_version is %d", MinWindowRulesVersion, rulesVersion)
 	}
 	interval := cmp.Or(l.BlockIntervalMilliseconds, uint64(DefaultBlockInterval.Milliseconds()))
-	if err := checkRange("limits.block_interval_ms", interval, 10, 10_000); err != nil {
+	if err := checkRange("limits.block_interval_ms", interval, 1, 10_000); err != nil {
 		return err
 	}
 	var errs []error
@@ -70,6 +70,22 @@ func (l BlockLimits) validate(rulesVersion uint32) error {
 	checkOptional("limits.serial_work_per_ms", l.SerialWorkRate, 1000, maxRate)
 	checkOptional("limits.stored_bytes_per_ms", l.ByteRate, 100, maxRate)
 	return errors.Join(errs...)
+}
+
+// FillDefaults returns l with the values that apply under rulesVersion in place of its zero fields.
+func (l BlockLimits) FillDefaults(rulesVersion uint32) BlockLimits {
+	if rulesVersion < MinWindowRulesVersion {
+		return l
+	}
+	c := NewCapacity(getNearestRules(rulesVersion), l, 0)
+	l.BlockIntervalMilliseconds, l.WindowMilliseconds = uint64(c.BlockInterval.Milliseconds()), uint64(c.Window.Milliseconds())
+	l.TotalWorkRate, l.SerialWorkRate, l.ByteRate = uint64(c.WorkPerMillisecond.Total), uint64(c.WorkPerMillisecond.Serial), uint64(c.WorkPerMillisecond.Bytes)
+	return l
+}
+
+// getNearestRules returns the latest rules for a version that this binary lacks, and so never executes.
+func getNearestRules(version uint32) *Rules {
+	return rulesByVersion[min(version, GetMaxRulesVersion())]
 }
 
 // Capacity combines the rules and the limits of an epoch. It is immutable.
@@ -102,10 +118,9 @@ func NewCapacity(rules *Rules, limits BlockLimits, configuredInterval time.Durat
 	return c
 }
 
-// GetCapacity is NewCapacity for the payloads that are proposed in the epoch of n. If this binary lacks their rules, it
-// executes none of them, and the result has its latest rules.
+// GetCapacity is NewCapacity for the payloads that are proposed in the epoch of n.
 func (n *Network) GetCapacity(configuredInterval time.Duration) *Capacity {
-	return NewCapacity(rulesByVersion[min(n.GetRulesVersion(), GetMaxRulesVersion())], n.Limits, configuredInterval)
+	return NewCapacity(getNearestRules(n.GetRulesVersion()), n.Limits, configuredInterval)
 }
 
 func convertMilliseconds[T int64 | uint64](count T) time.Duration {

@@ -30,7 +30,7 @@ func (api pinAPI) GetEpoch(ctx context.Context) (json.RawMessage, error) {
 		network := epoch.Network
 		result := pinapi.Epoch{
 			Epoch: uint32(network.Epoch()), FirstHeight: uint64(network.GetFirstHeight()), ChangeHash: network.ParentCheckpoint.ChangeHash,
-			RulesVersion: network.GetRulesVersion(), Limits: pinapi.BlockLimits(network.Limits),
+			RulesVersion: network.GetRulesVersion(), Limits: pinapi.BlockLimits(network.Limits.FillDefaults(network.GetRulesVersion())),
 		}
 		for _, validator := range epoch.Validators {
 			result.Validators = append(result.Validators, pinapi.Validator{
