@@ -91,6 +91,7 @@ func (p *process) startApplication(previous *process) {
 		Acknowledgements: checkpoint.Acknowledgements{GetLatest: p.certifier.NetworkCertified, GetFinalized: p.getLastDelivered, Send: p.reportAcknowledgement},
 	})
 	p.ordering.Application.Mempool = lyingMempool{p.ordering.Application.Mempool, p}
+	p.ordering.Application.GetAcknowledgement = p.withholdAcknowledgements(p.ordering.Application.GetAcknowledgement)
 	p.scheduleTick(0)
 }
 

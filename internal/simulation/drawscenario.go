@@ -99,7 +99,7 @@ func drawFault(random *rand.Rand, count int) Fault {
 		Fault{Slowdown: drawElement(random, 2.0, 6.0)},
 		Fault{PayloadLies: CostlyPayloads, Lie: drawElement(random, NoLie, SelectiveCollector)},
 		Fault{PayloadLies: drawPayloadLie()},
-		Fault{PayloadLies: 1 + PayloadLies(random.IntN(int(allPayloadLies)))},
+		Fault{PayloadLies: 1 + PayloadLies(random.IntN(int(drawnPayloadLies)))},
 		Fault{PoolLies: []PoolLie{PoolLie(random.IntN(int(FrameLeader) + 1))}, PoolDelay: drawElement(random, 300*time.Millisecond, 2*time.Second)},
 	)
 	fault.Count, fault.LeaderCount = count, min(random.IntN(3), count)

@@ -25,7 +25,10 @@ const (
 	SlowTimestamps
 	// FastBlocks proposes twice in each block interval.
 	FastBlocks
-	allPayloadLies = FastBlocks<<1 - 1
+	// StaleAcknowledgements never raises the acknowledged height, which closes the window.
+	StaleAcknowledgements
+	// drawnPayloadLies has the lies that DrawScenario combines.
+	drawnPayloadLies = FastBlocks<<1 - 1
 )
 
 const (
@@ -92,6 +95,16 @@ func (p *process) listCostlyTransactions() [][]byte {
 		}))
 	}
 	return p.workload.costly[nonce:][:costlyTransactionCount]
+}
+
+// withholdAcknowledgements applies StaleAcknowledgements to getAcknowledgement.
+func (p *process) withholdAcknowledgements(getAcknowledgement func() protocol.CertifiedCheckpoint) func() protocol.CertifiedCheckpoint {
+	return func() protocol.CertifiedCheckpoint {
+		if p.host.payloadLies&StaleAcknowledgements != 0 {
+			return protocol.CertifiedCheckpoint{}
+		}
+		return getAcknowledgement()
+	}
 }
 
 // getPayloadClock returns the time by which p builds and verifies payloads.

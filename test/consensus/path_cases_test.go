@@ -238,6 +238,9 @@ func listPathCases() map[string]pathCase {
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
 		}), knownFailure: "property [235]", extraSeedCount: 1},
+		"6 stale acknowledgements": {
+			scenario: newMission(6*second, nil, newLiars(6*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
+		},
 		"7 the best placed region lies": {
 			scenario: editScenario(newMission(24*second, nil, fault{To: 24 * second, Indexes: regionB, PayloadLies: simulation.Censorship}), func(c *scenario) {
 				c.TermDuration, c.Streams[0].Rate = 2*second, 500

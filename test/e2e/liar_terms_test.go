@@ -60,6 +60,7 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"censored_entry", expectTermEnd(consensus.CauseTransaction), ""},
 			{"costly_payloads", expectTermEnd(consensus.CauseTransaction), ""},
 			{"frozen_pin", expectTermEnd(consensus.CausePin), ""},
+			{"stale_acknowledgements", expectTermEnd(consensus.CauseAcknowledgement), ""},
 			{"omitted_anchors", expectTermEnd(consensus.CauseAnchor), ""},
 			{"withheld_proposals", expectTermEnd(consensus.CauseTimeout), ""},
 			{"withheld_payloads", expectTermEnd(consensus.CauseTimeout), ""},

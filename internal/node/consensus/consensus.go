@@ -9,13 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
-
-// ErrBacklog is the result of Application.VerifyPayload while a payload would add to a long backlog of execution.
-var ErrBacklog = errkind.Unavailablef("the execution backlog is too long for further transactions")
 
 // Application builds, verifies and stores payloads. In every method, parent is the encoding of
 // the preceding payload, or nil at height 1; it need not be finalized or executed. Calls of
@@ -74,22 +70,26 @@ type Cause string
 
 // docs/consensus.md defines the causes.
 const (
-	CauseTimeout     Cause = "timeout"
-	CauseTransaction Cause = "transaction"
-	CausePin         Cause = "pin"
-	CauseAnchor      Cause = "anchor"
-	CauseChange      Cause = "change"
-	CauseInvalid     Cause = "invalid"
-	CauseUnreachable Cause = "unreachable"
-	CauseResigned    Cause = "resigned"
-	CausePlanned     Cause = "planned"
+	CauseTimeout         Cause = "timeout"
+	CauseTransaction     Cause = "transaction"
+	CausePin             Cause = "pin"
+	CauseAnchor          Cause = "anchor"
+	CauseChange          Cause = "change"
+	CauseAcknowledgement Cause = "acknowledgement"
+	CauseInvalid         Cause = "invalid"
+	CauseUnreachable     Cause = "unreachable"
+	CauseResigned        Cause = "resigned"
+	CausePlanned         Cause = "planned"
 	// CauseUnknown means that a quorum complained before this validator had a cause of its own.
 	CauseUnknown Cause = "unknown"
 )
 
 // ListCauses returns every Cause.
 func ListCauses() []Cause {
-	return []Cause{CauseTimeout, CauseTransaction, CausePin, CauseAnchor, CauseChange, CauseInvalid, CauseUnreachable, CauseResigned, CausePlanned, CauseUnknown}
+	return []Cause{
+		CauseTimeout, CauseTransaction, CausePin, CauseAnchor, CauseChange, CauseAcknowledgement,
+		CauseInvalid, CauseUnreachable, CauseResigned, CausePlanned, CauseUnknown,
+	}
 }
 
 // Duty is something that the leader must include in a block, and that is not finalized yet.

@@ -1,5 +1,5 @@
 // Package duty finds the oldest thing that the leader must include and has not: a late transaction,
-// a certified pin, a deep anchor or a signed network change.
+// a certified pin, a deep anchor, a signed network change or the latest acknowledgement.
 //
 // Tracker is a deterministic state machine with no clock or goroutine. Its invariants:
 //
@@ -52,10 +52,10 @@ type Source interface {
 type Config struct {
 	Self          quorum.ValidatorIndex
 	Pins, Anchors Source
-	// Changes may be nil.
-	Changes            Source
-	GetTransactionWait func() time.Duration
-	NextLeaders        func(count int) []quorum.ValidatorIndex
+	// Changes and Acknowledgements may be nil.
+	Changes, Acknowledgements Source
+	GetTransactionWait        func() time.Duration
+	NextLeaders               func(count int) []quorum.ValidatorIndex
 	// GetNetworkHeight returns a height that an honest validator has reached.
 	GetNetworkHeight func() protocol.Height
 }
@@ -76,11 +76,13 @@ type Tracker struct {
 
 // NewTracker returns a tracker without duties.
 func NewTracker(config Config) *Tracker {
-	timers := []*timer{{cause: consensus.CausePin, source: config.Pins}, {cause: consensus.CauseAnchor, source: config.Anchors}}
-	if config.Changes != nil {
-		timers = append(timers, &timer{cause: consensus.CauseChange, source: config.Changes})
+	timers := []*timer{
+		{cause: consensus.CausePin, source: config.Pins},
+		{cause: consensus.CauseAnchor, source: config.Anchors},
+		{cause: consensus.CauseChange, source: config.Changes},
+		{cause: consensus.CauseAcknowledgement, source: config.Acknowledgements},
 	}
-	return &Tracker{config: config, timers: timers}
+	return &Tracker{config: config, timers: slices.DeleteFunc(timers, func(t *timer) bool { return t.source == nil })}
 }
 
 // ObserveProposal takes each payload that this validator builds or verifies. It may overlap with FindOldestDuty.

@@ -67,8 +67,6 @@ type termRecord struct {
 	firstNotarizedAt, firstFinalizedAt      time.Duration
 	// hasLongWait is set by a wait that prevents the decay of the deadlines.
 	hasLongWait bool
-	// backlogUntil is one timeout after the last RecordBacklog.
-	backlogUntil time.Duration
 	// leader is 0 until RecordLeader.
 	leader quorum.ValidatorIndex
 	// cause is the first reason to end the term, or empty.
@@ -144,18 +142,6 @@ func (m *Monitor) RecordCause(cause consensus.Cause) {
 	}
 }
 
-// RecordBacklog takes a vote that is withheld for consensus.ErrBacklog.
-func (m *Monitor) RecordBacklog(now time.Duration) { m.term.backlogUntil = now + m.GetTimeout() }
-
-// RecordTimeout takes a missed timeout. If a backlog has delayed a vote meanwhile, the leader's transactions are the cause.
-func (m *Monitor) RecordTimeout(now time.Duration) {
-	if now < m.term.backlogUntil {
-		m.RecordCause(consensus.CauseTransaction)
-	} else {
-		m.RecordCause(consensus.CauseTimeout)
-	}
-}
-
 // RecordLeader takes the leader of the current term.
 func (m *Monitor) RecordLeader(leader quorum.ValidatorIndex) { m.term.leader = leader }
 
@@ -214,7 +200,7 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 		m.recordWait(now, excess, tolerated)
 		// Slow disks finalize blocks in bursts.
 		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout()+finalizationSyncCount*m.syncDelay {
-			m.RecordTimeout(now)
+			m.RecordCause(consensus.CauseTimeout)
 		}
 	} else {
 		m.term.hasFinalized, m.term.firstFinalizedAt, m.decayAt = true, now, now+decayInterval

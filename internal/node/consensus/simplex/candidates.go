@@ -219,9 +219,6 @@ func (m *Machine) handlePayloadVerified(verified PayloadVerified) {
 		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
 	case !isClockError:
 		c.verifyAt = m.now + verifyRetryInterval
-		if errors.Is(verified.Err, consensus.ErrBacklog) && c.ref.View.Term() == m.leaders.monitoredTerm {
-			m.leaders.monitor.RecordBacklog(m.now)
-		}
 	case !clockErr.IsStale:
 		c.verifyAt = m.now + clockErr.Delay
 	}

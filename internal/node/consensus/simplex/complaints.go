@@ -164,7 +164,7 @@ func (m *Machine) checkLeader() {
 	case m.isLeaderUnreachable(term):
 		monitor.RecordCause(consensus.CauseUnreachable)
 	case m.isDue(m.getProgressTime() + monitor.GetTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):
-		monitor.RecordTimeout(m.now)
+		monitor.RecordCause(consensus.CauseTimeout)
 	}
 	if monitor.GetCause() == "" {
 		return

@@ -247,18 +247,6 @@ func TestRepeatedFailuresOfOneLeaderDoNotLengthenTheTimeout(t *testing.T) {
 	}
 }
 
-func TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout(t *testing.T) {
-	h := newHarness(t, 4)
-	h.verdict = consensus.ErrBacklog
-	ref := h.receiveProposal(firstView, genesisRef, "a")
-	h.advanceClock(initialTimeout - 1)
-	require.Empty(t, append(h.listSentBallots(Notarize), h.listSentBallots(Complain)...))
-	h.verdict = nil
-	h.advanceClock(verifyRetryInterval)
-	require.Equal(t, []Ballot{{Notarize, ref}}, h.listSentBallots(Notarize))
-	require.Equal(t, consensus.CauseTransaction, h.endTerm())
-}
-
 // splitTerm is a harness that holds the proposal for term 2 of the leader under the old seed.
 type splitTerm struct {
 	*harness

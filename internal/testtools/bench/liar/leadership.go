@@ -6,7 +6,8 @@ import "slices"
 var leaderLies = []string{
 	"backward_pin", "bad_shards", "censored_entry", "censored_sender", "censorship", "costly_payloads", "delayed_transactions",
 	"equivocating_proposals", "extreme_payloads", "false_requests", "invalid_payloads", "junk_payloads", "late_proposals", "leading_junk",
-	"omitted_anchors", "padded_payloads", "underlagged_pin", "unknown_pin", "withheld_payloads", "withheld_proposals", "withheld_shards",
+	"omitted_anchors", "padded_payloads", "stale_acknowledgements", "underlagged_pin", "unknown_pin",
+	"withheld_payloads", "withheld_proposals", "withheld_shards",
 }
 
 // NeedsLeadership reports whether a validator tells none of lies unless it leads.

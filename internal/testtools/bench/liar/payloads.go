@@ -30,6 +30,16 @@ func installCensorship(l *liar, told *counter) {
 	})
 }
 
+// installStaleAcknowledgements never raises the acknowledged height, which closes the window.
+func installStaleAcknowledgements(l *liar, told *counter) {
+	l.proposer.addValidEdit(func(p *proposal) {
+		if p.Acknowledgement != nil {
+			p.AcknowledgedHeight, p.Acknowledgement = p.parent.NewChild(p.Timestamp).AcknowledgedHeight, nil
+			told.countLie()
+		}
+	})
+}
+
 // installCensoredSender omits the first transaction that it could propose in a term, and so blocks the later nonces of that sender.
 func installCensoredSender(l *liar, told *counter) {
 	var censored termTarget[string]

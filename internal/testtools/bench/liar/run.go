@@ -48,6 +48,7 @@ var installers = map[string]func(*liar, *counter){
 	"false_anchors":          installFalseAnchors,
 	"corrupt_replies":        installCorruptReplies,
 	"slow_replies":           installSlowReplies,
+	"stale_acknowledgements": installStaleAcknowledgements,
 	"stale_replies":          installStaleReplies,
 	"equivocating_proposals": installEquivocatingProposals,
 	"equivocating_votes":     installEquivocatingVotes,
