@@ -42,6 +42,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.StringVar(&directory, "dir", layout.DefaultDirectory, "directory of the devnet; an existing devnet is resumed")
 	flags.IntVar(&config.ValidatorCount, "validators", config.ValidatorCount, "number of validators in a new devnet")
 	flags.IntVar(&config.UnspentOutputCount, "outputs", config.UnspentOutputCount, "unspent outputs in the external history of a new devnet")
+	flags.Var((*millisecondsFlag)(&config.Limits.BlockIntervalMilliseconds), "block-interval", "time between two blocks of a new devnet (default 100ms)")
 	flags.Uint64Var(&config.SimulatorSeed, "seed", config.SimulatorSeed, "seed of the simulator")
 	flags.StringVar(&config.FirstRPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of the first validator's RPC; empty selects a free port")
 	flags.BoolVar(&config.RunsCustodian, "custodian", false, "also run the custodian, which claims deposits and pays releases")

@@ -21,6 +21,9 @@ func newGenesisCommand() *cobra.Command {
 		Short:   "Create a network's genesis file and peer file from the public validator files",
 		Example: "  pinchain genesis validators/*.json --chain-id 4711 --fund ADDRESS=1000000 --external-peer 127.0.0.1:18444",
 		RunE: func(command *cobra.Command, paths []string) error {
+			if err := rejectZeroFlags(command.Flags(), "pin-height"); err != nil {
+				return err
+			}
 			if command.Flags().Changed("pin-height") {
 				options.Pin.Height = new(bitcoin.Height(pinHeight))
 			}
@@ -37,6 +40,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.Uint32Var(&pinHeight, "pin-height", 0, "height of the genesis pin (default with --external-peer: 9 below the tip)")
 	flags.StringVar(&options.Pin.Hash, "pin-hash", "", "hash of the genesis pin, instead of --external-peer")
 	flags.StringVar(&options.Pin.Work, "pin-work", "", "cumulative work of the genesis pin in hex, instead of --external-peer")
+	addLimitFlags(flags, &options.Limits, "see docs/epochs.md")
 	requireFlags(command, "chain-id")
 	return command
 }

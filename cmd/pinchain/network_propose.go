@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -24,21 +23,14 @@ func newProposeCommand() *cobra.Command {
 	flags.StringArrayVar(&p.addedPaths, "add", nil, "validator file of a new validator; repeatable")
 	flags.StringSliceVar(&p.edits.Removed, "remove", nil, "name of a validator to remove; repeatable")
 	flags.StringArrayVar(&p.replacements, "replace", nil, "NAME=VALIDATOR_FILE: the new key, name and address of a validator; repeatable")
-	flags.Uint64Var(&p.edits.Limits.Gas, "gas-limit", 0, "block gas limit (default: unchanged)")
-	flags.Uint64Var(&p.edits.Limits.TransactionCount, "transaction-count", 0, "most transactions in a block (default: unchanged)")
-	flags.Uint64Var(&p.edits.Limits.TransactionBytes, "transaction-bytes", 0, "most bytes of transactions in a block (default: unchanged)")
+	addLimitFlags(flags, &p.edits.Limits, "unchanged")
 	flags.Uint32Var(&p.edits.RulesVersion, "rules-version", 0, "rules version to activate (default: unchanged)")
 	flags.DurationVar(&p.edits.ValidFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h from rules version 3 on)")
 	return command
 }
 
 func (p *proposeFlags) proposeChange(command *cobra.Command, operator *netchange.Operator, args []string) (err error) {
-	command.Flags().Visit(func(flag *pflag.Flag) {
-		if flag.Value.String() == "0" { // netchange.Edits would take it for "unchanged".
-			err = fmt.Errorf("--%s is 0, expected a positive number", flag.Name)
-		}
-	})
-	if err == nil {
+	if err = rejectZeroFlags(command.Flags(), "valid-for"); err == nil {
 		err = p.readValidatorFiles(operator)
 	}
 	if err != nil {

@@ -31,9 +31,10 @@ var accountBalance = uint256.MustFromDecimal("1000000000000000000000000")
 // LendingConfig describes a devnet for interactive use.
 type LendingConfig struct {
 	StartConfig
-	// ValidatorCount and UnspentOutputCount apply only to a new devnet.
+	// ValidatorCount, UnspentOutputCount and Limits apply only to a new devnet. A zero field of Limits has its default.
 	ValidatorCount     int
 	UnspentOutputCount int
+	Limits             protocol.BlockLimits
 	// RunsCustodian starts `pinchain custodian` beside the validators.
 	RunsCustodian bool
 }
@@ -114,7 +115,10 @@ func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Dire
 		ValidatorCount: config.ValidatorCount,
 		History:        powsim.HistoryConfig{Seed: config.SimulatorSeed, UnspentOutputCount: config.UnspentOutputCount},
 		ExternalPeers:  config.ExternalPeers,
-		EditGenesis:    func(genesis *protocol.Genesis, _ *powsim.History) error { genesis.Accounts = accounts; return nil },
+		EditGenesis: func(genesis *protocol.Genesis, _ *powsim.History) error {
+			genesis.Accounts, genesis.Limits = accounts, genesis.Limits.ApplyEdits(config.Limits)
+			return nil
+		},
 	})
 }
 

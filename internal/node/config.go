@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // Config is the content of a node's TOML file.
@@ -50,7 +51,7 @@ type PeerConfig struct {
 
 // ConsensusConfig configures the consensus engine.
 type ConsensusConfig struct {
-	BlockInterval configfile.Duration `toml:"block_interval" comment:"The target time between two proposals. Use one value on all validators."`
+	BlockInterval configfile.Duration `toml:"block_interval" comment:"The time between two proposals below rules version 4, which makes it a limit of the epoch. Use one value on all validators."`
 	TermDuration  configfile.Duration `toml:"term_duration"  comment:"The time after which a working leader is replaced. Use one value on all validators."`
 }
 
@@ -141,3 +142,8 @@ func (c Config) validate() error {
 
 // readClock is the only source of wall-clock time for the local chain.
 func (c Config) readClock() time.Time { return time.Now().Add(c.ClockOffset.Duration) }
+
+// GetBlockInterval returns the time between two proposals in the epoch of network.
+func (c Config) GetBlockInterval(network *protocol.Network) time.Duration {
+	return network.GetCapacity(c.Consensus.BlockInterval.Duration).BlockInterval
+}

@@ -54,7 +54,7 @@ func TestStateHistoryIsCountedInTheConfiguredBlocks(t *testing.T) {
 	} {
 		config, err := loadConfigText(t, "consensus.block_interval = '100ms'\n"+lines)
 		require.NoError(t, err)
-		require.Equal(t, expected, config.countHistoryBlocks(), lines)
+		require.Equal(t, expected, config.countHistoryBlocks(config.Consensus.BlockInterval.Duration), lines)
 	}
 }
 

@@ -66,6 +66,7 @@ func (v *validator) enterLatestEpoch() error {
 		return fmt.Errorf("epoch %d activated rules version %d at height %d, but this binary implements 1..%d: install a release that has it, and restart the node",
 			e.network.Epoch(), e.network.GetRulesVersion(), e.network.GetFirstHeight(), protocol.GetMaxRulesVersion())
 	}
+	v.applyBlockInterval(e.network)
 	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireTransactionPath, v.wireCheckpoints, v.wireProber, v.wireAnchoring, v.wireOrdering} {
 		if err := step(e); err != nil {
 			return err
@@ -75,6 +76,15 @@ func (v *validator) enterLatestEpoch() error {
 		v.pool.EnterEpoch(e.network, e.self, e.mesh)
 	}
 	return nil
+}
+
+func (v *validator) applyBlockInterval(network *protocol.Network) {
+	interval, configured := v.config.GetBlockInterval(network), v.config.Consensus.BlockInterval.Duration
+	if interval != configured && configured != protocol.DefaultBlockInterval {
+		v.logger.Warn("consensus.block_interval has no effect in this epoch: change the interval with `pinchain network propose --block-interval`",
+			"configured", configured, "epoch_interval", interval)
+	}
+	v.readiness.SetBlockInterval(interval)
 }
 
 // storeParentPayload leaves any gap below the epoch's parent to the syncer, because no engine serves an earlier epoch.

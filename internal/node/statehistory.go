@@ -54,8 +54,8 @@ func (s *HistorySpan) UnmarshalText(text []byte) error {
 }
 
 // countHistoryBlocks returns the number of states to keep. A state is not served without its block.
-func (c Config) countHistoryBlocks() uint64 {
-	count := uint64(c.State.History.Duration / c.Consensus.BlockInterval.Duration)
+func (c Config) countHistoryBlocks(blockInterval time.Duration) uint64 {
+	count := uint64(c.State.History.Duration / blockInterval)
 	if c.Sync.RetainedBlocks > 0 {
 		return min(count, c.Sync.RetainedBlocks)
 	}

@@ -148,7 +148,7 @@ func (v *validator) openStores() (err error) {
 		return err
 	}
 	v.readiness = readiness.NewMonitor(readiness.Config{
-		BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: v.config.readClock, CheckEpochs: v.endAnchors.CheckEpochs, CheckEpochEnd: v.endAnchors.CheckEnd,
+		BlockInterval: v.config.GetBlockInterval(v.network.Epochs.Latest().Load()), Now: v.config.readClock, CheckEpochs: v.endAnchors.CheckEpochs, CheckEpochEnd: v.endAnchors.CheckEnd,
 		GetFinalizedHeight: func() protocol.Height { return v.payloads.Last().Load().Height },
 		GetExecutedHeight:  func() protocol.Height { return v.chain.Head().Load().Height() },
 	})

@@ -15,6 +15,8 @@ const (
 	// The default window is defaultWindowIntervals block intervals, and at least minDefaultWindow.
 	defaultWindowIntervals = 6
 	minDefaultWindow       = 600 * time.Millisecond
+	// defaultTransactionBytes lets a relay send its shard of a payload to 150 validators in about 90 ms at 1 Gbit/s.
+	defaultTransactionBytes = 1536 << 10
 	// maxDurationIntervals bounds the duration of a block, and the budget, in block intervals.
 	maxDurationIntervals = 2
 	// maxBudgetComponent keeps the fields of a WorkReport within 32 bits.
@@ -70,6 +72,15 @@ func (l BlockLimits) validate(rulesVersion uint32) error {
 	checkOptional("limits.serial_work_per_ms", l.SerialWorkRate, 1000, maxRate)
 	checkOptional("limits.stored_bytes_per_ms", l.ByteRate, 100, maxRate)
 	return errors.Join(errs...)
+}
+
+// ApplyEdits returns l with each field that edits sets.
+func (l BlockLimits) ApplyEdits(edits BlockLimits) BlockLimits {
+	return BlockLimits{
+		cmp.Or(edits.Gas, l.Gas), cmp.Or(edits.TransactionCount, l.TransactionCount), cmp.Or(edits.TransactionBytes, l.TransactionBytes),
+		cmp.Or(edits.BlockIntervalMilliseconds, l.BlockIntervalMilliseconds), cmp.Or(edits.WindowMilliseconds, l.WindowMilliseconds),
+		cmp.Or(edits.TotalWorkRate, l.TotalWorkRate), cmp.Or(edits.SerialWorkRate, l.SerialWorkRate), cmp.Or(edits.ByteRate, l.ByteRate),
+	}
 }
 
 // FillDefaults returns l with the values that apply under rulesVersion in place of its zero fields.

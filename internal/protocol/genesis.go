@@ -85,7 +85,7 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network bitcoin.Network, pi
 		Timestamp:     timestamp,
 		EVMFork:       EVMForkOsaka,
 		External:      ExternalRules{Network: network, PinLag: 3, ConfirmationDepth: 6, SpentWindow: 1024},
-		Limits:        BlockLimits{Gas: 1_200_000_000, TransactionCount: 16384, TransactionBytes: 4 << 20},
+		Limits:        BlockLimits{Gas: 1_200_000_000, TransactionCount: 16384, TransactionBytes: defaultTransactionBytes},
 		Validators:    validators,
 
 		InitialRulesVersion: CurrentRulesVersion,

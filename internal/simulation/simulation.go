@@ -94,6 +94,9 @@ func New(config Config) *Simulation {
 	s := &Simulation{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), external: newExternalChain()}
 	genesis := protocol.NewGenesis(1, genesisTimestamp, bitcoin.Regtest, s.external.tree.Genesis().Ref(), nil)
 	genesis.InitialRulesVersion = cmp.Or(config.RulesVersion, genesis.InitialRulesVersion)
+	if genesis.InitialRulesVersion >= protocol.MinWindowRulesVersion {
+		genesis.Limits.BlockIntervalMilliseconds = uint64(config.BlockInterval.Milliseconds())
+	}
 	if config.Machines != nil {
 		genesis.Limits.TransactionBytes /= uint64(config.PayloadScale)
 	}

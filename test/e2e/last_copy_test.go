@@ -78,8 +78,8 @@ func TestStoppedValidatorWithTheOnlyCopyOfABranchIsNotRemovedSilently(t *testing
 func TestDamagedColdRecordThatNoClientReadsIsRepairedWhileACopyExists(t *testing.T) {
 	runInParallel(t)
 	n := startSyncNetwork(t, 2, 1000, func(config *node.Config) {
-		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration, config.Consensus.BlockInterval.Duration = "data", 0, 5*time.Millisecond
-	})
+		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration = "data", 0
+	}, setBlockInterval(5*time.Millisecond))
 	n.waitForBlocks(0, 1500)
 	n.waitForColdFiles(0)
 	n.sendTransfer(0) // Its payload makes the move durable.

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // deployReleasedContract replaces the devnet's deployment with the contract of release 0.1.0.
@@ -40,9 +41,7 @@ func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
 }
 
 func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
-	n := startLenderNetwork(t, func(config *node.Config) {
-		config.Consensus.BlockInterval.Duration, config.Sync.RetainedBlocks = 20*time.Millisecond, 512
-	})
+	n := startLenderNetworkWithLimits(t, protocol.BlockLimits{BlockIntervalMilliseconds: 20}, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })
 	n.deployReleasedContract()
 	released, held := n.creditDeposit(), n.creditDeposit()
 	n.runLend("release", released, payeeAddress)

@@ -17,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/powsim"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 var monitoringURLPattern = regexp.MustCompile(`url=(http://\S+)`)
@@ -29,8 +30,12 @@ type lenderNetwork struct {
 }
 
 func startLenderNetwork(t *testing.T, editConfig func(*node.Config)) *lenderNetwork {
+	return startLenderNetworkWithLimits(t, protocol.BlockLimits{}, editConfig)
+}
+
+func startLenderNetworkWithLimits(t *testing.T, limits protocol.BlockLimits, editConfig func(*node.Config)) *lenderNetwork {
 	runInParallel(t)
-	config := devnet.LendingConfig{ValidatorCount: 1, UnspentOutputCount: 1000, StartConfig: devnet.StartConfig{
+	config := devnet.LendingConfig{Limits: limits, ValidatorCount: 1, UnspentOutputCount: 1000, StartConfig: devnet.StartConfig{
 		Executable: filepath.Join(binaryDirectory, "pinchain"), Simulator: powsim.DefaultSettings(),
 		EditValidator: func(_ int, config *node.Config, _ *process.Spec) { editConfig(config) },
 	}}

@@ -15,9 +15,7 @@ import (
 
 func TestCurrentValidatorsProveAReceiptWhoseCertificatesAreLost(t *testing.T) {
 	runInParallel(t)
-	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) {
-		config.Consensus.BlockInterval.Duration = 10 * time.Millisecond
-	})}
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(*node.Config) {}, setBlockInterval(10*time.Millisecond))}
 	old, prover := n.sendTransfer(0), n.Validators[0].Client
 	var encoding []byte
 	requestProof := func(hash common.Hash) error {

@@ -144,7 +144,7 @@ func TestBackupRenewsNoPermission(t *testing.T) {
 
 func TestStatusSucceedsOnlyOnceARestartedValidatorVotes(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Consensus.BlockInterval.Duration = 300 * time.Millisecond })
+	n := startSyncNetwork(t, 4, 1000, func(*node.Config) {}, setBlockInterval(300*time.Millisecond))
 	n.waitForBlocks(0, 3)
 	n.killValidator(0)
 	logLength := len(n.readLog(0))

@@ -44,14 +44,27 @@ type syncNetwork struct {
 	nonce uint64
 }
 
+// setBlockInterval returns an edit for startSyncNetwork.
+func setBlockInterval(interval time.Duration) func(*protocol.Genesis) {
+	return func(genesis *protocol.Genesis) {
+		genesis.Limits.BlockIntervalMilliseconds = uint64(interval.Milliseconds())
+	}
+}
+
 func startSyncNetwork(t *testing.T, validatorCount, outputCount int, editConfig func(*node.Config), genesisEdits ...func(*protocol.Genesis)) *syncNetwork {
 	directory := layout.Directory(t.TempDir())
+	var blockInterval time.Duration
 	require.NoError(t, devnet.Create(t.Context(), directory, devnet.CreateConfig{
 		ValidatorCount: validatorCount, History: powsim.HistoryConfig{UnspentOutputCount: outputCount},
 		EditGenesis: func(genesis *protocol.Genesis, _ *powsim.History) error {
 			genesis.Accounts = []protocol.Account{{Address: crypto.PubkeyToAddress(transferKey.PublicKey), Balance: uint256.NewInt(params.Ether)}}
+			setBlockInterval(20 * time.Millisecond)(genesis)
 			for _, edit := range genesisEdits {
 				edit(genesis)
+			}
+			blockInterval = time.Duration(genesis.Limits.BlockIntervalMilliseconds) * time.Millisecond
+			if genesis.InitialRulesVersion < protocol.MinWindowRulesVersion {
+				genesis.Limits.BlockIntervalMilliseconds = 0
 			}
 			return nil
 		},
@@ -61,7 +74,7 @@ func startSyncNetwork(t *testing.T, validatorCount, outputCount int, editConfig 
 	network, err := devnet.Start(t.Context(), directory, devnet.StartConfig{
 		Executable: filepath.Join(binaryDirectory, "pinchain"), Simulator: simulator,
 		EditValidator: func(_ int, config *node.Config, _ *process.Spec) {
-			config.Consensus.BlockInterval.Duration = 20 * time.Millisecond
+			config.Consensus.BlockInterval.Duration = blockInterval
 			editConfig(config)
 		},
 	})

@@ -21,9 +21,7 @@ func (n *syncNetwork) waitForPrunedPayloads(index int) {
 
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
-		config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = 512, 10*time.Millisecond
-	})
+	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 }, setBlockInterval(10*time.Millisecond))
 	n.waitForPrunedPayloads(0)
 	receipt := n.sendTransfer(0) // Its payload makes the pruning durable.
 	n.killValidator(0)
@@ -59,8 +57,8 @@ func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) 
 
 func startSoleValidatorWithColdFiles(t *testing.T) *syncNetwork {
 	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) {
-		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration, config.Consensus.BlockInterval.Duration = "data", 0, 10*time.Millisecond
-	})
+		config.Sync.ColdDirectory, config.Sync.ColdAfter.Duration = "data", 0
+	}, setBlockInterval(10*time.Millisecond))
 	n.waitForBlocks(0, 1500)
 	n.waitForColdFiles(0)
 	return n

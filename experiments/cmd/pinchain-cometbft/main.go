@@ -61,7 +61,7 @@ func runNode(ctx context.Context, configPath string, logOutput io.Writer) error 
 	return node.RunWithHooks(ctx, config, logger, node.Hooks{NewEngine: func(parts node.Parts) (consensus.Engine, error) {
 		return cometbft.New(cometbft.Config{
 			Network: parts.Network, Self: parts.Signer.Index(), Identity: parts.Keys.Identity, Directory: config.JoinDataDirectory("cometbft"),
-			ListenAddress: addresses.ListenAddress, PeerAddresses: addresses.PeerAddresses, BlockInterval: config.Consensus.BlockInterval.Duration,
+			ListenAddress: addresses.ListenAddress, PeerAddresses: addresses.PeerAddresses, BlockInterval: config.GetBlockInterval(parts.Network),
 			Application: parts.Application, Logger: logger.With("component", "consensus"),
 		})
 	}})

@@ -43,6 +43,7 @@ type Heights struct {
 
 // Config holds the dependencies of a Monitor.
 type Config struct {
+	// BlockInterval applies until Monitor.SetBlockInterval.
 	BlockInterval                         time.Duration
 	GetFinalizedHeight, GetExecutedHeight func() protocol.Height
 	Now                                   func() time.Time
@@ -66,9 +67,9 @@ type Monitor struct {
 	startHeight   protocol.Height
 	isLagging     atomic.Bool
 	confirmations confirmations
-	// measuredInterval is that of RecordBlockInterval, in nanoseconds.
-	measuredInterval atomic.Int64
-	probedHeight     atomic.Uint64
+	// blockInterval is that of the epoch, and measuredInterval that of RecordBlockInterval, in nanoseconds.
+	blockInterval, measuredInterval atomic.Int64
+	probedHeight                    atomic.Uint64
 
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
@@ -91,12 +92,18 @@ type Monitor struct {
 
 // NewMonitor returns the monitor of a node that does not answer yet.
 func NewMonitor(config Config) *Monitor {
-	return &Monitor{config: config, startHeight: config.GetFinalizedHeight(), certifiedAt: config.Now()}
+	m := &Monitor{config: config, startHeight: config.GetFinalizedHeight(), certifiedAt: config.Now()}
+	m.SetBlockInterval(config.BlockInterval)
+	return m
 }
+
+// SetBlockInterval takes the interval of a new epoch.
+func (m *Monitor) SetBlockInterval(interval time.Duration) { m.blockInterval.Store(int64(interval)) }
 
 // CountBlocks returns the number of block intervals in duration, rounded up.
 func (m *Monitor) CountBlocks(duration time.Duration) protocol.Height {
-	return protocol.Height((duration + m.config.BlockInterval - 1) / m.config.BlockInterval)
+	interval := time.Duration(m.blockInterval.Load())
+	return protocol.Height((duration + interval - 1) / interval)
 }
 
 // GetHeights returns the current heights.
@@ -187,7 +194,7 @@ func (m *Monitor) isLeaseExpiring() bool {
 
 // getLeaseDuration returns the validity of a lease and of a certificate.
 func (m *Monitor) getLeaseDuration() time.Duration {
-	return max(MinLeaseDuration, leaseBlockIntervals*max(m.config.BlockInterval, time.Duration(m.measuredInterval.Load())))
+	return max(MinLeaseDuration, leaseBlockIntervals*time.Duration(max(m.blockInterval.Load(), m.measuredInterval.Load())))
 }
 
 // isExpired also checks the wall clock, because the monotonic one stops while a machine is suspended.

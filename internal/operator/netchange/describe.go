@@ -62,13 +62,30 @@ func (o *Operator) describeSettings(rulesVersion uint32, limits protocol.BlockLi
 	describeSize := func(count int) string {
 		return fmt.Sprintf("%d, of which %d may be faulty", count, quorum.ComputeMaxFaulty(count))
 	}
-	return []string{
+	current, next := o.Network.Limits.FillDefaults(o.Network.GetRulesVersion()), limits.FillDefaults(rulesVersion)
+	rows := []string{
 		describeValue("Rules version", o.Network.GetRulesVersion(), rulesVersion),
-		describeValue("Gas limit", o.Network.Limits.Gas, limits.Gas),
-		describeValue("Transaction count", o.Network.Limits.TransactionCount, limits.TransactionCount),
-		describeValue("Transaction bytes", o.Network.Limits.TransactionBytes, limits.TransactionBytes),
-		describeValue("Validators", describeSize(len(o.Validators)), describeSize(validatorCount)),
+		describeValue("Gas limit", current.Gas, next.Gas),
+		describeValue("Transaction count", current.TransactionCount, next.TransactionCount),
+		describeValue("Transaction bytes", current.TransactionBytes, next.TransactionBytes),
 	}
+	addRow := func(label string, currentValue, nextValue uint64, unit string) {
+		formatValue := func(value uint64) string {
+			if value == 0 {
+				return "no limit of the epoch"
+			}
+			return fmt.Sprintf("%d %s", value, unit)
+		}
+		if nextValue != 0 {
+			rows = append(rows, describeValue(label, formatValue(currentValue), formatValue(nextValue)))
+		}
+	}
+	addRow("Block interval", current.BlockIntervalMilliseconds, next.BlockIntervalMilliseconds, "ms")
+	addRow("Window", current.WindowMilliseconds, next.WindowMilliseconds, "ms")
+	addRow("Total work rate", current.TotalWorkRate, next.TotalWorkRate, "per ms")
+	addRow("Serial work rate", current.SerialWorkRate, next.SerialWorkRate, "per ms")
+	addRow("Stored byte rate", current.ByteRate, next.ByteRate, "per ms")
+	return append(rows, describeValue("Validators", describeSize(len(o.Validators)), describeSize(validatorCount)))
 }
 
 func (o *Operator) describeValidator(index int, validator protocol.NamedValidator) []string {

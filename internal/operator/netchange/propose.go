@@ -44,14 +44,9 @@ func (o *Operator) ProposeChange(edits Edits) (*protocol.NetworkChange, error) {
 			return nil, errkind.Invalidf("validator %q is removed or replaced twice", name)
 		}
 	}
-	limits := o.Network.Limits
 	change := &protocol.NetworkChange{
 		Epoch: o.Network.Epoch() + 1, RulesVersion: cmp.Or(edits.RulesVersion, o.Network.GetRulesVersion()),
-		Limits: protocol.BlockLimits{
-			Gas:              cmp.Or(edits.Limits.Gas, limits.Gas),
-			TransactionCount: cmp.Or(edits.Limits.TransactionCount, limits.TransactionCount),
-			TransactionBytes: cmp.Or(edits.Limits.TransactionBytes, limits.TransactionBytes),
-		},
+		Limits: o.Network.Limits.ApplyEdits(edits.Limits),
 	}
 	if edits.ValidFor < 0 {
 		return nil, errkind.Invalidf("--valid-for is %s, expected a duration that is not negative", edits.ValidFor)

@@ -33,6 +33,8 @@ type NetworkOptions struct {
 	// Funds holds one ADDRESS=TOKENS for each account.
 	Funds []string
 	Pin   PinOptions
+	// A zero field of Limits has its default.
+	Limits protocol.BlockLimits
 	// Logger reports the connections to the external peers.
 	Logger *slog.Logger
 }
@@ -66,7 +68,7 @@ func CreateNetwork(ctx context.Context, options NetworkOptions) (*protocol.Netwo
 		return nil, nil, err
 	}
 	genesis.External.SetPin(pin)
-	genesis.Accounts = accounts
+	genesis.Accounts, genesis.Limits = accounts, genesis.Limits.ApplyEdits(options.Limits)
 	network, err := protocol.NewNetwork(genesis)
 	if err != nil {
 		return nil, nil, err

@@ -81,6 +81,8 @@ type Dataset struct {
 	Watchlist common.Address
 	// HasServiceAccounts is false in a dataset of release 0.1.0.
 	HasServiceAccounts bool
+	// HasEpochInterval is false in a dataset below rules version 4, whose validators take the block interval from their files.
+	HasEpochInterval bool
 	// Addresses has the accounts by index, and then the operator.
 	Addresses []common.Address
 	// OperatorNonce is the operator's nonce at genesis. All other nonces are 0.
@@ -142,7 +144,11 @@ func (d *Dataset) readManifest(expected Config) error {
 		return err
 	}
 	defer file.Close()
-	switch err := gob.NewDecoder(file).Decode(d); {
+	err = gob.NewDecoder(file).Decode(d)
+	if !d.HasEpochInterval {
+		expected.BlockInterval = d.Config.BlockInterval
+	}
+	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", file.Name(), err)
 	case d.FormatVersion != formatVersion:

@@ -103,7 +103,7 @@ func installFalseComplaints(l *liar, told *counter) {
 // installLateProposals delays each proposal by half of the timeout.
 func installLateProposals(l *liar, told *counter) {
 	l.addProposalLie(told, func(header simplex.Header, payload *protocol.SealedPayload) {
-		delay := leadership.Settings{BlockInterval: l.config.Consensus.BlockInterval.Duration}.GetBaseTimeout() / 2
+		delay := leadership.Settings{BlockInterval: l.config.GetBlockInterval(l.network)}.GetBaseTimeout() / 2
 		time.AfterFunc(delay, func() { l.sendProposal(header, payload.Encoding) })
 	})
 }

@@ -114,7 +114,7 @@ func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, to
 	})
 	computeDelay := func() time.Duration {
 		term := getTerm()
-		maxDelay := max(leadership.InclusionDeadline-deadlineMargin-l.config.Consensus.BlockInterval.Duration-time.Duration(finalizationLatency.Load()), 0)
+		maxDelay := max(leadership.InclusionDeadline-deadlineMargin-l.config.GetBlockInterval(l.network)-time.Duration(finalizationLatency.Load()), 0)
 		reportedShare := float64(term.reporterCount.Load()) / float64(mempool.CountRequiredReports(l.network.ValidatorSet))
 		return time.Duration(float64(maxDelay) * (min(time.Since(term.startedAt).Seconds()/rampTime.Seconds(), 1) - reportedShare))
 	}

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // Overrides changes a scenario from the command line.
@@ -40,7 +42,7 @@ func ReadFile(path string, overrides Overrides) (*Scenario, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	s.groupScale, s.ValidatorCount = s.ValidatorCount, cmp.Or(overrides.ValidatorCount, s.ValidatorCount)
-	for _, step := range []func() error{s.validate, s.resolveStreams, s.resolveWindows} {
+	for _, step := range []func() error{s.resolveLimits, s.validate, s.resolveStreams, s.resolveWindows} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
@@ -97,6 +99,26 @@ func setValue(container any, path []string, value any) error {
 		return setValue(container[index], path[1:], value)
 	}
 	return fmt.Errorf("the parent of %q is not a table", key)
+}
+
+// resolveLimits takes the genesis's block interval from node.consensus.block_interval, unless dataset.block_interval is set.
+func (s *Scenario) resolveLimits() error {
+	limits := &s.Dataset
+	consensus, _ := s.Node["consensus"].(map[string]any)
+	if text, isSet := consensus["block_interval"].(string); isSet && limits.BlockInterval.Duration == 0 {
+		if err := limits.BlockInterval.UnmarshalText([]byte(text)); err != nil {
+			return fmt.Errorf("node.consensus.block_interval: %w", err)
+		}
+	}
+	if limits.BlockInterval.Duration == protocol.DefaultBlockInterval { // Scenarios with the default share a dataset.
+		limits.BlockInterval.Duration = 0
+	}
+	for _, limit := range []time.Duration{limits.BlockInterval.Duration, limits.Window.Duration} {
+		if limit < 0 || limit%time.Millisecond != 0 {
+			return fmt.Errorf("dataset.block_interval is %s and dataset.window is %s, expected whole milliseconds", limits.BlockInterval, limits.Window)
+		}
+	}
+	return nil
 }
 
 // resolveWindows fills in the defaults, and replaces each window that has Every with its parts.
