@@ -135,11 +135,8 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	if r.handover != nil && len(r.Validators) > 0 {
 		background.Go(func() { r.addError(cmp.Or(r.passLeadership(ctx), r.repeatHandover(ctx))) })
 	}
-	if r.LeaderCount > 0 && isCoordinator {
-		background.Go(func() { r.addError(r.countLeaders(ctx)) })
-	}
-	if _, isProcessAction := r.action.(processAction); isProcessAction && r.LeaderCount > 0 {
-		r.addError(r.selectLeaders(ctx))
+	if r.LeaderCount > 0 {
+		r.addError(r.targetLeaders(ctx))
 	}
 	r.clock.WaitUntil(ctx, r.At.Duration)
 	start := record.Now()

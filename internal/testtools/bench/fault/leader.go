@@ -94,6 +94,26 @@ func (r *faultRun) fetchLeaders(ctx context.Context) (leaders []int, err error) 
 	return leaders, err
 }
 
+// targetLeaders selects the leaders of a process action, and on the coordinator counts them, as late as possible:
+// a term that ends between the selection and the fault makes the fault miss its leader. A single host needs no advance.
+func (r *faultRun) targetLeaders(ctx context.Context) error {
+	advance := selectionAdvance
+	if _, isProcessAction := r.action.(processAction); isProcessAction {
+		if isSingleHost := r.DownloadPublicFile == nil; isSingleHost {
+			advance = 0
+		}
+		r.clock.WaitUntil(ctx, r.At.Duration-advance)
+		if err := r.selectLeaders(ctx); err != nil {
+			return err
+		}
+	}
+	if r.Simulator == nil {
+		return nil
+	}
+	r.clock.WaitUntil(ctx, r.At.Duration-advance/2)
+	return r.countLeaders(ctx)
+}
+
 // selectLeaders replaces the last other members of the fault with the leaders.
 func (r *faultRun) selectLeaders(ctx context.Context) error {
 	leaders, err := r.fetchLeaders(ctx)
@@ -110,7 +130,6 @@ func (r *faultRun) selectLeaders(ctx context.Context) error {
 
 // countLeaders observes, just before the fault, whether its validators still include the leaders.
 func (r *faultRun) countLeaders(ctx context.Context) error {
-	r.clock.WaitUntil(ctx, r.At.Duration-selectionAdvance/2)
 	leaders, err := r.fetchLeaders(ctx)
 	for position := range r.LeaderCount {
 		r.countIf(leaderCount, err == nil && (leaders == nil || position < len(leaders) && slices.Contains(r.listValidators(), leaders[position])))
