@@ -51,11 +51,10 @@ func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
 		return nil, err
 	}
 	sealed := &SealedPayload{Encoding: encoding}
-	withoutTransactions := parts.encodeWithoutTransactions()
-	if err := rlp.DecodeBytes(withoutTransactions, &sealed.Payload); err != nil {
+	if err := rlp.DecodeBytes(parts.encodeWithoutTransactions(), &sealed.Payload); err != nil {
 		return nil, errkind.Invalidf("decode payload: %w", err)
 	}
-	if !bytes.Equal(withoutTransactions, MustEncodeRLP(&sealed.Payload)) {
+	if !parts.isCanonical(&sealed.Payload) {
 		return nil, errkind.Invalidf("payload has an optional field that its canonical encoding omits")
 	}
 	if int(sealed.TurnCount) > len(parts.transactions) {
@@ -84,6 +83,13 @@ type payloadParts struct {
 // encodeWithoutTransactions returns the RLP of the Payload with an empty list of transactions.
 func (p payloadParts) encodeWithoutTransactions() []byte {
 	return MustEncodeRLP([]rlp.RawValue{p.leadingFields, rlp.EmptyList, p.trailingFields})
+}
+
+// isCanonical reports whether p omits the optional fields that the encoding of decoded does. The RLP decoder accepts them as zeros.
+func (p payloadParts) isCanonical(decoded *Payload) bool {
+	isSet := []bool{decoded.Change != nil, decoded.Acknowledgement != nil, decoded.TurnCount != 0}
+	count, _ := rlp.CountValues(p.trailingFields) // They have been decoded.
+	return (count == 0 || isSet[count-1]) && bytes.HasPrefix(p.leadingFields, MustEncodeRLP(&decoded.PayloadHeader))
 }
 
 // splitPayload reads only the length prefixes in the encoding of a Payload, of at most maxCount transactions.

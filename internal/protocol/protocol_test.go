@@ -22,8 +22,10 @@ import (
 )
 
 func newFullPayload(t testing.TB) *protocol.Payload {
-	// The payload covers the genesis hash, which must not follow the default gas limit and rules version.
-	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.Limits.Gas, genesis.InitialRulesVersion = 1_500_000_000, 0 })
+	// The payload covers the genesis hash, which must not follow the default limits and rules version.
+	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) {
+		genesis.Limits.Gas, genesis.Limits.TransactionBytes, genesis.InitialRulesVersion = 1_500_000_000, 4<<20, 0
+	})
 	payload := fixture.Network.GenesisPayload().NewChild(fixture.Network.Timestamp + 1)
 	payload.PinProof = &protocol.PinProof{Slot: 7, Certificate: fixture.SignCertificate(protocol.PinAttestation{}.Statement(), 3)}
 	payload.PinProof.AppendHeader(chaincfg.MainNetParams.GenesisBlock.Header)

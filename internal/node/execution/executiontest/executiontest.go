@@ -127,11 +127,14 @@ func (h *Harness) GetHeadPayload() *protocol.SealedPayload {
 }
 
 // NewPayload returns an unsealed child of parent. A nil pin keeps the parent's; a pin on another
-// branch is a reorg.
+// branch is a reorg. The child acknowledges parent without a certificate, which execution does not read.
 func (h *Harness) NewPayload(parent *protocol.SealedPayload, pin *bitcointest.Block, transactions ...[]byte) *protocol.Payload {
 	h.t.Helper()
 	payload := parent.NewChild(parent.Timestamp + BlockInterval)
 	payload.Transactions = transactions
+	if payload.RulesVersion >= protocol.MinWindowRulesVersion {
+		payload.AcknowledgedHeight = parent.Height
+	}
 	if pin == nil || pin.Ref.Hash == parent.Pin.Hash {
 		return payload
 	}

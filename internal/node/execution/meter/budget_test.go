@@ -35,6 +35,12 @@ func newPayload(h *executiontest.Harness, elapsedMilliseconds protocol.Timestamp
 	return payload.Seal()
 }
 
+func setBlockInterval(milliseconds protocol.Timestamp) func(*protocol.Genesis) {
+	return func(genesis *protocol.Genesis) { genesis.Limits.BlockIntervalMilliseconds = uint64(milliseconds) }
+}
+
+func setRulesVersion3(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 3 }
+
 func requireDeferredTail(t *testing.T, block *execution.Block, entryCount int) {
 	require.Len(t, block.Skipped, entryCount-len(block.Receipts))
 	for _, skipped := range block.Skipped {
@@ -69,7 +75,7 @@ func TestWorkAndBaseFeeFollowChainTimeAtAnyBlockInterval(t *testing.T) {
 	const gasLimit, durationMilliseconds = 900_000, 2000
 	rules := protocol.GetCurrentRules()
 	for _, interval := range []protocol.Timestamp{4, 125} {
-		h := newHarness(t, newCounter(), 1)
+		h := newHarness(t, newCounter(), 1, setBlockInterval(interval))
 		pending := signCalls(h, 250, target, gasLimit, nil)
 		var paid protocol.Work
 		for range durationMilliseconds / interval {
@@ -134,10 +140,11 @@ func TestBudgetBoundsLogBytes(t *testing.T) {
 	require.InDelta(t, blockCount*interval*protocol.GetCurrentRules().WorkPerMillisecond.Bytes, storedBytes, float64(params.MaxTxGas/params.LogDataGas))
 }
 
-func TestSkippedEntriesUseTheBudgetButDoNotRaiseTheBaseFee(t *testing.T) {
+func TestSkippedEntriesOfVersion3UseTheBudgetButDoNotRaiseTheBaseFee(t *testing.T) {
 	t.Parallel()
 	const interval = 10
-	h, rules := newHarness(t, workload{}, 4), protocol.GetCurrentRules()
+	h := newHarness(t, workload{}, 4, setRulesVersion3)
+	rules := h.Network.GetCapacity(0).Rules
 	replayed := signCall(h, 0, target, params.TxGas, nil)
 	h.ExecutePayload(newPayload(h, 1, replayed))
 	block := h.ExecutePayload(newPayload(h, interval-1, slices.Repeat([][]byte{replayed}, 2000)...))
@@ -165,6 +172,7 @@ func TestConflictingTransactionsGetTheBudgetOfOneCore(t *testing.T) {
 		}
 		block := h.ExecuteBlock(nil, transactions...)
 		h.Accounts[0].Nonce -= uint64(len(block.Skipped))
+		h.ExecuteBlock(nil) // It repays the overdraft.
 		return len(block.Receipts)
 	}
 	h := newHarness(t, newCounter(), 4)
@@ -249,7 +257,7 @@ func TestRunsOfCutEntriesAreRateLimited(t *testing.T) {
 	t.Parallel()
 	const paidHeight, cutHeight, runDuration = 101, 102, 100 * time.Millisecond
 	code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).StaticCall(nil, system.Address, 0, 36, 0, 0).Op(vm.INVALID)
-	h, binding := newHarness(t, workload{code: code.Bytes()}, 4), contracts.NewIExternalChain()
+	h, binding := newHarness(t, workload{code: code.Bytes()}, 4, setBlockInterval(5)), contracts.NewIExternalChain()
 	var cutRunCount atomic.Int64
 	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height bitcoin.Height) {
 		if height == cutHeight {
@@ -265,8 +273,8 @@ func TestRunsOfCutEntriesAreRateLimited(t *testing.T) {
 	startTime := time.Now()
 	for range 24 {
 		entries[0] = signCall(h, 0, target, 900_000, binding.PackGetHeader(paidHeight))
-		debt := -min(0, h.Chain.Head().Load().GetWorkReport().Remaining.Serial)
-		block := h.ExecutePayload(newPayload(h, protocol.Timestamp(1+debt/protocol.GetCurrentRules().WorkPerMillisecond.Serial), entries...))
+		h.ExecuteBlock(nil) // It repays the overdraft.
+		block := h.ExecuteBlock(nil, entries...)
 		require.Len(t, block.Receipts, 1)
 	}
 	require.Less(t, time.Duration(cutRunCount.Load())*runDuration, 4*time.Second+time.Since(startTime)/4)

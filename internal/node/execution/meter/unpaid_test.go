@@ -98,8 +98,13 @@ func exhaustUnpaidRuns(t *testing.T, h *executiontest.Harness, onGetHeader func(
 		}
 	}}
 	h.Reopen()
-	payload := newPayload(h, 1, signHeaderQuery(h, 0, 900_000, paidHeight), signHeaderQuery(h, 1, params.MaxTxGas, cutHeight))
-	require.Len(t, h.ExecutePayload(payload).Receipts, 1)
+	const paidGasLimit = 900_000
+	var entries [][]byte
+	for range 1 + h.Network.GetCapacity(0).ComputeWork(protocol.DefaultBlockInterval).Serial/paidGasLimit {
+		entries = append(entries, signHeaderQuery(h, 0, paidGasLimit, paidHeight))
+	}
+	payload := newPayload(h, 1, append(entries, signHeaderQuery(h, 1, params.MaxTxGas, cutHeight))...)
+	require.Len(t, h.ExecutePayload(payload).Receipts, len(entries))
 	h.Accounts[1].Nonce--
 	time.Sleep(1200 * time.Millisecond)
 	return payload

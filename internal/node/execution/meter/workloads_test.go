@@ -312,11 +312,11 @@ func listPrecompileWorkloads(t testing.TB) []workload {
 }
 
 // newHarness returns a chain that has the contracts of w.
-func newHarness(t testing.TB, w workload, threadCount int) *executiontest.Harness {
-	h := executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+func newHarness(t testing.TB, w workload, threadCount int, edits ...func(*protocol.Genesis)) *executiontest.Harness {
+	h := executiontest.NewHarness(t, append(edits, func(genesis *protocol.Genesis) {
 		genesis.Accounts = append(genesis.Accounts,
 			protocol.Account{Address: target, Code: w.code, Balance: uint256.NewInt(params.Ether)}, protocol.Account{Address: helper, Nonce: 1, Code: w.helperCode})
-	})
+	})...)
 	h.Config.ThreadCount, h.Config.CacheBytes = threadCount, 256<<20
 	h.Reopen()
 	return h
