@@ -1,7 +1,9 @@
 package mempool
 
 import (
+	"maps"
 	"math/bits"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -14,12 +16,10 @@ import (
 const (
 	maxCallClasses = 8192
 	// averageSampleCount is the time constant of the moving averages.
-	averageSampleCount = 4
+	averageSampleCount = 16
+	// usageHalfLife is the chain time in which a sender's usage halves. It is forgotten below a tenth of turnCost.
+	usageHalfLife = time.Second
 )
-
-// defaultWork is the estimate before any sample. It is low, because unused declared gas must not keep
-// others out, whereas a transaction that exceeds its estimate pays for the difference.
-var defaultWork = protocol.Work{Total: int64(params.TxGas), Serial: int64(params.TxGas) / 4}
 
 // callClass groups transactions that probably cause similar work. The magnitude of the gas limit keeps
 // a sender from raising the estimate for a popular function much above its usual gas limit.
@@ -38,47 +38,113 @@ func classifyCall(transaction *types.Transaction) callClass {
 	return class
 }
 
-// resourceUse is what a transaction takes from a block, apart from its size.
-type resourceUse struct {
+// average is the mean use of a block by some transactions, without their own bytes, which are known in advance.
+type average struct {
 	protocol.TransactionWork
-	gasUsed int64
+	gasUsed, sampleCount int64
+}
+
+func (a *average) addSample(sample average) {
+	a.sampleCount = min(a.sampleCount+1, averageSampleCount)
+	a.Total += (sample.Total - a.Total) / a.sampleCount
+	a.Serial += (sample.Serial - a.Serial) / a.sampleCount
+	a.Bytes += (sample.Bytes - a.Bytes) / a.sampleCount
+	a.Parallel += (sample.Parallel - a.Parallel) / a.sampleCount
+	a.gasUsed += (sample.gasUsed - a.gasUsed) / a.sampleCount
+}
+
+// senderRecord covers a sender's recent transactions in full blocks.
+type senderRecord struct {
+	usage time.Duration
+	// work is the average of the latest transactions, which all have class.
+	class callClass
+	work  average
 }
 
 // estimator predicts the work of a transaction from that of executed ones.
 type estimator struct {
-	byClass lru.BasicLRU[callClass, *resourceUse]
+	byClass lru.BasicLRU[callClass, *average]
 	// byMagnitude covers the first transaction of each class, and is the estimate for unknown classes.
-	byMagnitude [65]resourceUse
+	byMagnitude [65]average
+	// bySender takes precedence, so that a few senders with unusual work neither profit from the average of their class nor distort it.
+	bySender map[common.Address]*senderRecord
+	// undecayedTime is the chain time since the usages were last halved.
+	undecayedTime time.Duration
 }
 
 func newEstimator() *estimator {
-	e := &estimator{byClass: lru.NewBasicLRU[callClass, *resourceUse](maxCallClasses)}
+	e := &estimator{byClass: lru.NewBasicLRU[callClass, *average](maxCallClasses), bySender: make(map[common.Address]*senderRecord)}
 	for index := range e.byMagnitude {
-		e.byMagnitude[index].Work = defaultWork
+		// This is low, because unused declared gas must not keep others out, whereas a transaction that exceeds its estimate pays for the difference.
+		e.byMagnitude[index] = average{TransactionWork: protocol.TransactionWork{Work: protocol.Work{Total: int64(params.TxGas), Serial: int64(params.TxGas) / 4}}, sampleCount: averageSampleCount / 4}
 	}
 	return e
 }
 
-func (e *estimator) estimateWork(o *offer) resourceUse {
-	work := e.byMagnitude[o.class.gasMagnitude]
-	if average, isKnown := e.byClass.Peek(o.class); isKnown {
-		work = *average
+// estimateUse takes the zero address for a sender that is not yet recovered.
+func (e *estimator) estimateUse(sender common.Address, o *offer) protocol.Entry {
+	expected := &e.byMagnitude[o.class.gasMagnitude]
+	if record := e.bySender[sender]; record != nil && record.class == o.class {
+		expected = &record.work
+	} else if known, isKnown := e.byClass.Peek(o.class); isKnown {
+		expected = known
 	}
+	work := expected.TransactionWork
 	work.Bytes += int64(o.byteCount)
-	return work
+	return protocol.Entry{Work: work, RunsAhead: work.Parallel > 0, GasLimit: o.gasLimit, GasUsed: min(uint64(expected.gasUsed), o.gasLimit), ByteCount: o.byteCount}
 }
 
-// addSample averages the stored bytes without those of the transaction, which are known in advance.
-func (e *estimator) addSample(o *offer, work resourceUse) {
-	work.Bytes = max(work.Bytes-int64(o.byteCount), 0)
-	average, isKnown := e.byClass.Get(o.class)
-	if !isKnown {
-		e.byClass.Add(o.class, new(work))
-		average = &e.byMagnitude[o.class.gasMagnitude]
+func (p *Pool) estimateEntry(e *Entry) protocol.Entry { return p.estimator.estimateUse(e.Sender, &e.offer) }
+
+// addTransaction takes an executed transaction. usage is its cost if its block is full, and otherwise 0.
+func (e *estimator) addTransaction(sender common.Address, o *offer, work protocol.TransactionWork, gasUsed uint64, usage time.Duration) {
+	sample := average{TransactionWork: work, gasUsed: int64(gasUsed)}
+	sample.Bytes = max(sample.Bytes-int64(o.byteCount), 0)
+	record := e.bySender[sender]
+	if record == nil || record.class != o.class {
+		e.getClassAverage(o.class, sample).addSample(sample)
 	}
-	average.Total += (work.Total - average.Total) / averageSampleCount
-	average.Serial += (work.Serial - average.Serial) / averageSampleCount
-	average.Bytes += (work.Bytes - average.Bytes) / averageSampleCount
-	average.gasUsed += (work.gasUsed - average.gasUsed) / averageSampleCount
-	average.Parallel += (work.Parallel - average.Parallel) / averageSampleCount
+	if record == nil && usage == 0 {
+		return
+	}
+	if record == nil {
+		record = &senderRecord{}
+		e.bySender[sender] = record
+	}
+	if record.class != o.class {
+		record.class, record.work = o.class, average{}
+	}
+	record.usage += usage
+	record.work.addSample(sample)
+}
+
+// getClassAverage counts sample in byMagnitude if class is new.
+func (e *estimator) getClassAverage(class callClass, sample average) *average {
+	known, isKnown := e.byClass.Get(class)
+	if !isKnown {
+		known = &average{}
+		e.byClass.Add(class, known)
+		e.byMagnitude[class.gasMagnitude].addSample(sample)
+	}
+	return known
+}
+
+// getUsage returns the cost of the sender's recent transactions in full blocks, in both lists.
+func (e *estimator) getUsage(sender common.Address) time.Duration {
+	if record := e.bySender[sender]; record != nil {
+		return record.usage
+	}
+	return 0
+}
+
+// decayUsages takes the duration of each block.
+func (e *estimator) decayUsages(duration time.Duration) {
+	if e.undecayedTime += duration; e.undecayedTime < usageHalfLife {
+		return
+	}
+	e.undecayedTime = 0
+	maps.DeleteFunc(e.bySender, func(_ common.Address, record *senderRecord) bool {
+		record.usage /= 2
+		return record.usage < turnCost/10
+	})
 }

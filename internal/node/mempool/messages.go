@@ -25,29 +25,27 @@ const (
 )
 
 const (
+	// A message has at most maxMessageItems items, whose sizes sum to at most maxTransactionBytes.
 	maxMessageItems = 256
-	// maxBatchBytes bounds the summed sizes of a message's items.
-	maxBatchBytes  = maxTransactionBytes
-	maxBatchWeight = maxMessageItems + maxBatchBytes/weightUnitBytes
-
-	maxRLPPrefixBytes    = 4
-	maxFramingBytes      = 1 + (1+maxMessageItems)*maxRLPPrefixBytes
-	maxBatchMessageBytes = maxFramingBytes + maxBatchBytes + maxMessageItems*senderhint.Size
+	// MaxBatchWeight bounds the summed ComputeWeight of a message's items.
+	MaxBatchWeight = maxMessageItems + maxTransactionBytes>>10
+	// MaxMessageBytes allows 4 bytes for the RLP prefix of the list and of each item.
+	MaxMessageBytes = 1 + 4 + maxTransactionBytes + maxMessageItems*(4+senderhint.Size)
 )
 
-// getChannel gives separate queues, because a late transaction must not wait behind a forwarded backlog.
-func (k MessageKind) getChannel() p2p.ChannelID {
+// GetChannel gives separate queues, because a late transaction must not wait behind a forwarded backlog.
+func (k MessageKind) GetChannel() p2p.ChannelID {
 	if k == KindForwarded {
 		return p2p.ChannelTransactions
 	}
 	return p2p.ChannelLateTransactions
 }
 
-// EncodeMessages splits items, each of at most maxBatchBytes, into messages.
+// EncodeMessages splits items, each of at most maxTransactionBytes, into messages.
 func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 	for len(items) > 0 {
 		count, byteCount := 1, len(items[0])
-		for ; count < min(len(items), maxMessageItems) && byteCount+len(items[count]) <= maxBatchBytes; count++ {
+		for ; count < min(len(items), maxMessageItems) && byteCount+len(items[count]) <= maxTransactionBytes; count++ {
 			byteCount += len(items[count])
 		}
 		messages, items = append(messages, append([]byte{byte(kind)}, protocol.MustEncodeRLP(items[:count])...)), items[count:]
@@ -57,11 +55,12 @@ func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 
 // DecodeMessage returns slices of message.
 func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error) {
-	kind, items, _, err = splitMessage(message)
+	kind, items, _, err = SplitMessage(message)
 	return kind, items, err
 }
 
-func splitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byte, err error) {
+// SplitMessage is DecodeMessage that also returns the hints, which may be empty.
+func SplitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byte, err error) {
 	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindWaitReport {
 		return 0, nil, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindWaitReport)
 	}
@@ -86,16 +85,11 @@ func splitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byt
 	return kind, items, hints, nil
 }
 
-func (m *Machine) sendItems(kind MessageKind, items [][]byte, recipients ...quorum.ValidatorIndex) {
+// SendItems sends items to each of recipients, in as many messages as they need.
+func (e *Environment) SendItems(kind MessageKind, items [][]byte, recipients ...quorum.ValidatorIndex) {
 	for _, message := range EncodeMessages(kind, items) {
-		if kind == KindForwarded {
-			_, batch, _ := DecodeMessage(message) // It was just encoded.
-			message = m.appendHints(message, batch)
-		}
 		for _, to := range recipients {
-			if to != m.config.Self {
-				m.environment.Send(kind.getChannel(), to, message)
-			}
+			e.Send(kind.GetChannel(), to, message)
 		}
 	}
 }

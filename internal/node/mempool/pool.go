@@ -1,116 +1,199 @@
+// Package mempool holds the transactions that wait for execution, decides which ones a client may add, and reports their outcomes.
+// Its subpackages move them: forwarding to the leader, proposal into a payload, and inclusion to witnesses if they are late.
+//
+// A Pool starts no goroutine, is safe for concurrent use, and is deterministic if one goroutine drives it.
+//
+// Invariants:
+//   - No entry has a nonce below its sender's nonce at the pool's head.
+//   - Every Submission completes once, with nil only if it was executed.
+//   - Whether blocks are full is read from executed blocks, and never measured with a clock.
+//   - No state read or sender recovery happens under the mutex.
 package mempool
 
 import (
-	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/p2p"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Pool runs a Machine on a node's mesh and chain.
+// The reasons for refusing or dropping a transaction, besides go-ethereum's error values. A leader
+// may still hold a copy of a dropped transaction, so only core.ErrNonceTooLow rules out its execution.
+var (
+	// ErrOverloaded means that the transaction was not accepted, and may be submitted again later.
+	ErrOverloaded = errors.New("transaction pool is overloaded")
+	// ErrNonceOrdered refuses the replacement of a transaction in an unexecuted payload. The nonce stays unused if execution
+	// leaves that one out, or if the payload is not finalized.
+	ErrNonceOrdered = fmt.Errorf("%w: a payload awaits execution", ErrOverloaded)
+	// ErrReplaced means that a transaction with the same sender and nonce offered higher fees.
+	ErrReplaced = errors.New("transaction was replaced")
+	// ErrEvicted means that the pool was full, and accepted a transaction with a better rank.
+	ErrEvicted = errors.New("transaction was evicted from a full pool")
+	// ErrExpired means that the transaction was not ordered within its lifetime.
+	ErrExpired = errors.New("transaction expired")
+	// ErrSkipped means that execution left the transaction out of a block. It is joined with the reason.
+	ErrSkipped = errors.New("transaction was skipped by execution")
+)
+
+// Chain is the part of execution.Chain that the transaction path reads.
+type Chain interface {
+	Head() *watch.Value[*execution.Block]
+	GetBlock(protocol.Height) (*execution.Block, error)
+	FindSpeculatedBlock(payloadHash common.Hash) *execution.Block
+	GetTransactionLocation(common.Hash) (execution.TransactionLocation, bool, error)
+}
+
+// State is the part of execution.State that the transaction path reads.
+type State interface {
+	GetNonce(common.Address) (uint64, error)
+	GetBalance(common.Address) (*uint256.Int, error)
+	GetCode(common.Address) ([]byte, error)
+}
+
+// Config describes a node to its transaction path. No function may block.
+type Config struct {
+	Network *protocol.Network
+	Self    quorum.ValidatorIndex
+	// BlockInterval is the node's setting, which applies only below rules version 4.
+	BlockInterval time.Duration
+	// NextLeaders returns the leader and then its successors, or the validators of a follower.
+	NextLeaders func(count int) []quorum.ValidatorIndex
+	// GetNetworkHeight returns the height that f+1 validators have executed.
+	GetNetworkHeight func() protocol.Height
+	// Now is a monotonic clock.
+	Now    func() time.Time
+	Logger *slog.Logger
+}
+
+// Environment has the input and output of a transaction path.
+type Environment struct {
+	Chain    Chain
+	GetState func(protocol.Height) (State, error)
+	// FindSpeculatedState is that of execution.Chain. It is called only if a sender has code.
+	FindSpeculatedState func(payloadHash common.Hash) (state State, isFound bool)
+	// DecodeSubmitted recovers the sender of a client's transaction, whose effective tip is tip.
+	DecodeSubmitted func(client Client, raw []byte, tip int64) (*execution.Transaction, error)
+	// DecodeReceived is execution.TransactionCache.DecodeBatch for peers' transactions.
+	DecodeReceived func(encodings [][]byte, hints []byte) []*execution.Transaction
+	// StartValidation runs job later, on one of the workers that validate peers' transactions. It must not block.
+	StartValidation func(job func())
+	// Send must not block. The peer passes message to the ReceiveMessage of its path.
+	Send func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte)
+	// ReportInvalid takes an error in a message that was validated after ReceiveMessage had returned.
+	ReportInvalid func(channel p2p.ChannelID, from quorum.ValidatorIndex, err error)
+	// RequestTick asks for a call of the path's Tick. It must not block.
+	RequestTick func()
+	// Random draws the witnesses. Other nodes must not know its seed.
+	Random *rand.Rand
+}
+
+// Pool is one node's set of unexecuted transactions.
 type Pool struct {
-	*Machine
-	tickRequests chan struct{}
-	recoveries   *recoveryQueue
-	// epochMutex keeps a change of channels from overlapping with their handlers.
-	epochMutex sync.RWMutex
-	channels   atomic.Pointer[map[p2p.ChannelID]*p2p.Channel]
+	config      Config
+	environment Environment
+	chainConfig *params.ChainConfig
+	signer      types.Signer
+
+	// headMutex serializes updates of head. It is taken before mutex.
+	headMutex sync.Mutex
+	// head is the last block applied to table. It is stored only under mutex.
+	head atomic.Pointer[chainHead]
+
+	mutex    sync.Mutex
+	capacity *protocol.Capacity
+	table    *table
+	// local is charged for submissions, and peers, which is indexed by validator, for all other entries.
+	local       *quota
+	peers       []*quota
+	payloads    payloadTracker
+	estimator   *estimator
+	congestion  congestion
+	restriction restriction
+	// unforwarded has the submissions since the last call of TakeAdmitted.
+	unforwarded []*Entry
+	sweptAt     time.Time
 }
 
-// New returns an empty pool around the result of newMachine. It opens channels, so it must precede mesh.Run.
-func New(config Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache, newMachine func(Config, Environment) *Machine) *Pool {
-	pool := &Pool{tickRequests: make(chan struct{}, 1)}
-	clientCores, peerCores := newCoreLimit(), newCoreLimit()
-	pool.recoveries = &recoveryQueue{getTime: config.Now, countByTip: make(map[int64]int), decode: func(raw []byte) (decoded *execution.Transaction, err error) {
-		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
-		return decoded, err
-	}}
-	received := &hintBatcher{decode: func(encodings [][]byte, hints []byte) (decoded []*execution.Transaction) {
-		peerCores.runCall(func() { decoded = transactions.DecodeBatch(encodings, hints) })
-		return decoded
-	}}
-	pool.Machine = newMachine(config, Environment{
-		Chain:               chain,
-		GetState:            func(height protocol.Height) (State, error) { return chain.GetState(height) },
-		FindSpeculatedState: func(payloadHash common.Hash) (State, bool) { return chain.FindSpeculatedState(payloadHash) },
-		DecodeSubmitted:     pool.recoveries.decodeSubmission,
-		DecodeReceived:      received.decodeChunk,
-		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
-			(*pool.channels.Load())[id].Send(to, message)
-		},
-		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		RequestTick: pool.requestTick,
-	})
-	pool.EnterEpoch(config.Network, config.Self, mesh)
-	return pool
-}
-
-// SubmitForClient is SubmitTracked within the share that client has of sender recovery.
-func (p *Pool) SubmitForClient(client Client, raw []byte) (*Submission, error) {
-	return p.submitWithDecoder(raw, p.recoveries.bindClient(client))
-}
-
-// EnterEpoch is Machine.EnterEpoch for a running pool, which then ignores its previous mesh. It must precede mesh.Run.
-func (p *Pool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex, mesh *p2p.Mesh) {
-	channels := make(map[p2p.ChannelID]*p2p.Channel)
-	for _, id := range []p2p.ChannelID{p2p.ChannelTransactions, p2p.ChannelLateTransactions} {
-		channels[id] = mesh.OpenChannel(p2p.ChannelConfig{
-			ID: id, MaxMessageBytes: maxBatchMessageBytes, Bulk: true, IsOpenToFollowers: id == p2p.ChannelTransactions,
-			Handle: func(from quorum.ValidatorIndex, message []byte) {
-				if err := p.receiveOnChannels(&channels, from, message); errors.Is(err, errkind.ErrInvalid) {
-					channels[id].ReportInvalid(from, err)
-				} else if err != nil {
-					p.config.Logger.Debug("refused a peer's transactions", "peer", from, "first_error", err)
-				}
-			},
-		})
+// New returns an empty pool.
+func New(config Config, environment Environment) *Pool {
+	chainConfig := execution.NewChainConfig(config.Network)
+	p := &Pool{
+		config: config, environment: environment, chainConfig: chainConfig, signer: types.LatestSigner(chainConfig),
+		table: newTable(), local: &quota{limit: maxLocalWeight, shared: new(int)}, estimator: newEstimator(),
 	}
-	p.epochMutex.Lock()
-	defer p.epochMutex.Unlock()
-	p.channels.Store(&channels)
-	p.Machine.EnterEpoch(network, self)
+	p.EnterEpoch(config.Network)
+	return p
 }
 
-func (p *Pool) receiveOnChannels(channels *map[p2p.ChannelID]*p2p.Channel, from quorum.ValidatorIndex, message []byte) error {
-	p.epochMutex.RLock()
-	defer p.epochMutex.RUnlock()
-	if p.channels.Load() != channels {
+// EnterEpoch replaces Config.Network. It drops the peers' transactions and the unfinalized proposals, and keeps the submissions.
+func (p *Pool) EnterEpoch(network *protocol.Network) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, e := range slices.Collect(p.table.iterateEntries()) {
+		if e.submission == nil {
+			p.table.removeEntry(e, nil)
+		}
+	}
+	p.payloads.dropProposals()
+	p.capacity, p.peers = network.GetCapacity(p.config.BlockInterval), newPeerQuotas(network.ValidatorSet.Size())
+	p.resetOrderedHeights()
+}
+
+// GetCapacity returns that of the current epoch.
+func (p *Pool) GetCapacity() *protocol.Capacity {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.capacity
+}
+
+// GetPendingNonce returns the nonce that follows the executed transactions of address and those
+// in this pool that continue them without a gap.
+func (p *Pool) GetPendingNonce(address common.Address) (nonce uint64, err error) {
+	err = p.accessSenders([]common.Address{address}, func(senders map[common.Address]SenderState) error {
+		for nonce = senders[address].Nonce; len(p.table.listVariants(address, nonce)) > 0; {
+			nonce++
+		}
 		return nil
-	}
-	return p.ReceiveMessage(from, message)
+	})
+	return nonce, err
 }
 
-func (p *Pool) requestTick() {
-	select {
-	case p.tickRequests <- struct{}{}:
-	default:
+// GetPendingTransaction returns the unexecuted transaction with hash, or nil if the pool lacks it.
+func (p *Pool) GetPendingTransaction(hash common.Hash) *execution.Transaction {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if e := p.table.entryByHash[hash]; e != nil {
+		return e.Transaction
 	}
+	return nil
 }
 
-// Run calls Tick until ctx ends or reading the chain fails.
-func (p *Pool) Run(ctx context.Context) error {
-	for {
-		_, headChanged := p.environment.Chain.Head().Watch()
-		deadline, err := p.Tick()
-		if err != nil {
-			return err
-		}
-		select {
-		case <-headChanged:
-		case <-p.tickRequests:
-		case <-time.After(deadline.Sub(p.config.Now())):
-		case <-ctx.Done():
-			return nil
-		}
-	}
+// Status describes a pool to its operator.
+type Status struct {
+	// SubmissionCount counts the transactions of this node's clients, and PeerTransactionCount all others.
+	SubmissionCount, PeerTransactionCount int
+	// IsRefusing means that new transactions need a higher tip than those that wait.
+	IsRefusing bool
+}
+
+// GetStatus returns the current counts.
+func (p *Pool) GetStatus() Status {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: p.congestion.refusedTips[1] != nil}
 }

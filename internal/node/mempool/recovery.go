@@ -6,38 +6,19 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 const (
-	maxRecoveryDelay    = maxQueueDelay / 4
+	maxRecoveryDelay    = 250 * time.Millisecond
 	maxQueuedRecoveries = 4096
-	// serviceSampleCount is the time constant of recoveryQueue.serviceTime. It spans several time slices of the scheduler.
-	serviceSampleCount = 512
 )
 
 var errRecoveryQueueFull = fmt.Errorf("%w: the transactions that go first need over %s for validation; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxRecoveryDelay)
 
-type (
-	decodeFunc        = func(raw []byte) (*execution.Transaction, error)
-	submissionDecoder = func(raw []byte, tip int64) (*execution.Transaction, error)
-)
-
-// coreLimit runs calls on at most half of the cores. Callers are served in order of arrival, so peers take turns.
-type coreLimit chan struct{}
-
-func newCoreLimit() coreLimit { return make(coreLimit, max(process.CountCores()/2, 1)) }
-
-func (l coreLimit) runCall(call func()) {
-	l <- struct{}{}
-	defer func() { <-l }()
-	call()
-}
-
-// recoveryQueue applies the admission rule to the submissions that wait for sender recovery. Their tips are not yet known to be
+// RecoveryQueue applies the admission rule to the submissions that wait for sender recovery. Their tips are not yet known to be
 // funded, so it refuses no client within its equal share. It is safe for concurrent use.
-type recoveryQueue struct {
-	decode  decodeFunc
+type RecoveryQueue struct {
+	decode  func(raw []byte) (*execution.Transaction, error)
 	getTime func() time.Time
 
 	mutex         sync.Mutex
@@ -50,30 +31,29 @@ type recoveryQueue struct {
 	progressAt, busySince time.Time
 }
 
-// recovery is a submission in a recoveryQueue.
+// recovery is a submission in a RecoveryQueue.
 type recovery struct {
 	client Client
 	tip    int64
 }
 
-func (q *recoveryQueue) decodeSubmission(raw []byte, tip int64) (*execution.Transaction, error) {
-	return q.bindClient(Client{})(raw, tip)
+// NewRecoveryQueue returns a queue in front of decode, which blocks while all of its workers are busy.
+func NewRecoveryQueue(getTime func() time.Time, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
+	return &RecoveryQueue{getTime: getTime, decode: decode, countByTip: make(map[int64]int)}
 }
 
-// bindClient returns decodeSubmission for the submissions of client.
-func (q *recoveryQueue) bindClient(client Client) submissionDecoder {
-	return func(raw []byte, tip int64) (*execution.Transaction, error) {
-		queued := recovery{client, tip}
-		if !q.enterQueue(queued) {
-			return nil, errRecoveryQueueFull
-		}
-		defer q.leaveQueue(queued)
-		return q.decode(raw)
+// DecodeSubmitted implements Environment.DecodeSubmitted.
+func (q *RecoveryQueue) DecodeSubmitted(client Client, raw []byte, tip int64) (*execution.Transaction, error) {
+	queued := recovery{client, tip}
+	if !q.enterQueue(queued) {
+		return nil, errRecoveryQueueFull
 	}
+	defer q.leaveQueue(queued)
+	return q.decode(raw)
 }
 
 // enterQueue admits a burst that finds the queue empty, whatever its delay.
-func (q *recoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
+func (q *RecoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
@@ -89,7 +69,7 @@ func (q *recoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
 	return true
 }
 
-func (q *recoveryQueue) addCount(queued recovery, count int) {
+func (q *RecoveryQueue) addCount(queued recovery, count int) {
 	q.count += count
 	q.countByClient.addAmount(queued.client, count)
 	if q.countByTip[queued.tip] += count; q.countByTip[queued.tip] == 0 {
@@ -97,7 +77,7 @@ func (q *recoveryQueue) addCount(queued recovery, count int) {
 	}
 }
 
-func (q *recoveryQueue) exceedsDelay(tip int64) bool {
+func (q *RecoveryQueue) exceedsDelay(tip int64) bool {
 	aheadCount := 0
 	for queuedTip, count := range q.countByTip {
 		if queuedTip >= tip {
@@ -107,11 +87,12 @@ func (q *recoveryQueue) exceedsDelay(tip int64) bool {
 	return time.Duration(aheadCount)*q.serviceTime > maxRecoveryDelay
 }
 
-func (q *recoveryQueue) leaveQueue(queued recovery) {
+func (q *RecoveryQueue) leaveQueue(queued recovery) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
-	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime) / serviceSampleCount
+	// The time constant spans several time slices of the scheduler.
+	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime) / (maxQueuedRecoveries / 8)
 	q.progressAt = now
 	q.addCount(queued, -1)
 }

@@ -17,9 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
-var errExecutionBehind = fmt.Errorf("%w: execution is behind ordering", ErrOverloaded)
-
-// Submission reports the outcome of a transaction that this validator accepted from a client.
+// Submission reports the outcome of a transaction that this node accepted from a client.
 type Submission struct {
 	hash     common.Hash
 	done     chan struct{}
@@ -27,12 +25,7 @@ type Submission struct {
 	location *execution.TransactionLocation
 
 	admittedAt, forwardedAt time.Time
-	// wait is the time for which the current leader has had no excuse. declaredLateAt is the time of the last late batch.
-	wait           time.Duration
-	declaredLateAt time.Time
-	// isHeldBack is set while the submission is outside the forwarding window.
-	isHeldBack bool
-	// admissionCount counts the calls of SubmitTracked that found or placed the transaction in the pool.
+	// admissionCount counts the calls of Submit that found or placed the transaction in the pool.
 	admissionCount atomic.Int64
 }
 
@@ -49,9 +42,9 @@ func (s *Submission) IsRepeated() bool { return s.admissionCount.Load() != 1 }
 // Done returns a channel that is closed when the transaction has left the pool.
 func (s *Submission) Done() <-chan struct{} { return s.done }
 
-// Err may be called once Done is closed. It returns nil if the transaction is in an executed block,
-// and otherwise an error that wraps ErrReplaced, ErrExpired, ErrSkipped, ErrOverloaded or
-// core.ErrNonceTooLow.
+// Err may be called once Done is closed. It returns nil if the transaction is in an executed block, and otherwise an
+// error that wraps ErrReplaced, ErrEvicted, ErrExpired, ErrSkipped or core.ErrNonceTooLow. It never wraps
+// ErrOverloaded, because a forwarded copy may still execute.
 func (s *Submission) Err() error { return s.err }
 
 // Location may be called once Done is closed. It is nil unless the pool saw the transaction executed.
@@ -66,27 +59,14 @@ func (s *Submission) complete(err error) {
 	close(s.done)
 }
 
-// Submit is SubmitTracked for a caller that does not wait for the outcome.
-func (m *Machine) Submit(raw []byte) (common.Hash, error) {
-	submission, err := m.SubmitTracked(raw)
-	if err != nil {
-		return common.Hash{}, err
-	}
-	return submission.hash, nil
-}
-
-// SubmitTracked validates and retains the signed transaction raw, and forwards it until it leaves
+// Submit validates and retains the signed transaction raw, which is forwarded until it leaves
 // the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
 // ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
-func (m *Machine) SubmitTracked(raw []byte) (*Submission, error) {
-	return m.submitWithDecoder(raw, m.environment.DecodeSubmitted)
-}
-
-func (m *Machine) submitWithDecoder(raw []byte, decode submissionDecoder) (*Submission, error) {
+func (p *Pool) Submit(client Client, raw []byte) (*Submission, error) {
 	if len(raw) > maxTransactionBytes {
 		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
 	}
-	submission, err := m.admitSubmission(raw, decode)
+	submission, err := p.admitSubmission(client, raw)
 	if err == nil {
 		submission.admissionCount.Add(1)
 	}
@@ -95,7 +75,7 @@ func (m *Machine) submitWithDecoder(raw []byte, decode submissionDecoder) (*Subm
 		return submission, err
 	}
 	submission = newSubmission(crypto.Keccak256Hash(raw))
-	switch _, isExecuted, lookupErr := m.environment.Chain.GetTransactionLocation(submission.hash); {
+	switch _, isExecuted, lookupErr := p.environment.Chain.GetTransactionLocation(submission.hash); {
 	case errors.Is(lookupErr, gaps.ErrMissing) && isRetryable:
 		return nil, err
 	case lookupErr != nil:
@@ -107,46 +87,41 @@ func (m *Machine) submitWithDecoder(raw []byte, decode submissionDecoder) (*Subm
 	return submission, nil
 }
 
-func (m *Machine) admitSubmission(raw []byte, decode submissionDecoder) (submission *Submission, err error) {
-	if _, err := m.syncHead(); err != nil {
+func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submission, err error) {
+	if _, err := p.syncHead(); err != nil {
 		return nil, err
 	}
-	tip, err := m.checkLoad(raw)
+	tip, err := p.checkUnrecovered(raw)
 	if err != nil {
 		return nil, err
 	}
-	transaction, err := decode(raw, tip)
+	transaction, err := p.environment.DecodeSubmitted(client, raw, tip)
 	if err != nil {
 		return nil, err
 	}
-	candidate, err := m.newCandidate(transaction)
+	candidate, err := p.NewEntry(transaction)
 	if err != nil {
 		return nil, err
 	}
-	err = m.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]senderState) (err error) {
-		submission, err = m.admitLocal(candidate, senders[candidate.Sender])
+	err = p.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]SenderState) (err error) {
+		submission, err = p.admitLocal(candidate, senders[candidate.Sender])
 		return err
 	})
 	return submission, err
 }
 
-// checkLoad refuses a new transaction before its sender is recovered, so that an overload takes little CPU
-// time from execution. It returns the effective tip.
-func (m *Machine) checkLoad(raw []byte) (tip int64, err error) {
+// checkUnrecovered applies the checks that need no sender, and returns the effective tip.
+func (p *Pool) checkUnrecovered(raw []byte) (tip int64, err error) {
 	var unsigned types.Transaction
 	if err := unsigned.UnmarshalBinary(raw); err != nil {
 		return 0, errkind.Invalidf("decode transaction: %w", err)
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	ranked := m.rankOffer(new(newOffer(&unsigned)))
-	switch {
-	case m.table.findEncoding(raw) != nil:
-	case m.isExecutionFarBehind() && m.payloads.emptyHeights.hasMoreNonEmptyPayloads(m.payloads.executedHeight, m.config.GetNetworkHeight(), maxTrackedPayloads):
-		// If all validators are behind, no other node would serve the client sooner, and leaders add no work until they have caught up.
-		err = errExecutionBehind
-	case ranked.tip >= 0: // Otherwise it is refused for its fee cap.
-		err = m.checkBacklog(ranked)
+	offered := newOffer(&unsigned)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	tip = offered.getTip(p.head.Load().nextBaseFee)
+	if tip < 0 || p.table.findEncoding(raw) != nil { // The former is refused for its fee cap.
+		return tip, nil
 	}
-	return ranked.tip, err
+	return tip, p.checkCongestion(&offered, tip)
 }

@@ -1,0 +1,205 @@
+// Package forwarding moves submissions from their entry node into the pool of the leader. A follower has no link to the
+// leader, so it sends them to some of its validators, which become their entry nodes.
+//
+// Nothing is acknowledged. A submission is sent again, best first, until a payload holds it.
+package forwarding
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// An entry node pauses between its batches, in proportion to the network's load. At full load the leader gets
+	// leaderMessageRate batches a second. A submission that follows a longer pause leaves at once.
+	leaderMessageRate = 1500
+	minBatchInterval  = 5 * time.Millisecond
+	// retryInterval separates the retries of a submission that no payload holds.
+	retryInterval = time.Second
+	// maxRetryBytes bounds each periodic retry, because a leader that is behind already has those submissions.
+	// A new leader gets twice as much, which is half of the send queue of a link.
+	maxRetryBytes = 2 << 20
+	// followerFanout is the number of validators to which a follower forwards.
+	followerFanout = 2
+	// upstreamBytesPerSecond is what a follower sends to each of them. A validator reads 2 MiB/s, including requests.
+	upstreamBytesPerSecond = 15 << 17
+)
+
+// Sender is the side of the entry node. Only its Observe methods may overlap with another one.
+type Sender struct {
+	config      mempool.Config
+	environment mempool.Environment
+	pool        *mempool.Pool
+
+	hasReconnected atomic.Bool
+
+	// mutex lets EnterEpoch overlap with Tick.
+	mutex sync.Mutex
+	// recipients has the leader, or the validators that a follower uses.
+	recipients []quorum.ValidatorIndex
+	queue      []*mempool.Entry
+	// nextBatchAt is the end of the pause after the last batch.
+	nextBatchAt, retriedAt time.Time
+	// upstreamOffset is the number of a follower's validators that precede its recipients.
+	upstreamOffset int
+	rotatedAt      time.Time
+}
+
+// NewSender returns the sender of the submissions of pool.
+func NewSender(config mempool.Config, environment mempool.Environment, pool *mempool.Pool) *Sender {
+	return &Sender{config: config, environment: environment, pool: pool}
+}
+
+// EnterEpoch replaces the network and this node's index. The next tick sends all waiting submissions to the new leader.
+func (s *Sender) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.config.Network, s.config.Self, s.recipients = network, self, nil
+}
+
+// ObserveConnection records a new link to peer, before which messages were lost. It does not block.
+func (s *Sender) ObserveConnection(peer quorum.ValidatorIndex) {
+	if slices.Contains(s.config.NextLeaders(followerFanout), peer) {
+		s.hasReconnected.Store(true)
+		s.environment.RequestTick()
+	}
+}
+
+func (s *Sender) isFollower() bool { return int(s.config.Self) >= s.config.Network.ValidatorSet.Size() }
+
+// Tick sends what is due, and returns the latest time for its next call. It must follow a successful Pool.Tick.
+func (s *Sender) Tick() (deadline time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.config.Now()
+	recipients := s.selectRecipients(now)
+	hasChanged := !slices.Equal(recipients, s.recipients)
+	if hasChanged {
+		s.recipients = recipients
+		s.pool.DiscardProposals()
+	}
+	if hasReconnected := s.hasReconnected.Swap(false); hasChanged || hasReconnected {
+		s.pool.TakeAdmitted()
+		s.queue, s.retriedAt = limitBytes(s.pool.ListUnordered(0), 2*maxRetryBytes), now
+	}
+	if now.Before(s.nextBatchAt) {
+		return s.nextBatchAt // The pool requests no further tick until TakeAdmitted.
+	}
+	hasBacklog := len(s.queue) > 0
+	s.queue = append(s.queue, s.pool.TakeAdmitted()...)
+	if now.Sub(s.retriedAt) >= retryInterval {
+		s.retriedAt = now
+		s.queueRetries(hasBacklog)
+	}
+	if len(s.queue) == 0 {
+		return s.retriedAt.Add(retryInterval)
+	}
+	s.sendBatch(now)
+	return s.nextBatchAt
+}
+
+// selectRecipients moves a follower through all of its validators while a submission is overdue, because any
+// of them may be cut off from the leader or drop transactions.
+func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
+	if !s.isFollower() {
+		return s.config.NextLeaders(1)
+	}
+	// The timeout allows for one retry.
+	if timeout := 2 * retryInterval; now.Sub(s.rotatedAt) >= timeout {
+		s.rotatedAt = now
+		if len(s.pool.ListWaiting(timeout)) > 0 {
+			s.upstreamOffset += followerFanout
+		}
+	}
+	validators := s.config.NextLeaders(s.upstreamOffset + followerFanout)
+	if s.upstreamOffset >= len(validators) {
+		s.upstreamOffset = 0
+	}
+	end := min(s.upstreamOffset+followerFanout, len(validators))
+	return validators[max(0, end-followerFanout):end]
+}
+
+// queueRetries repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
+func (s *Sender) queueRetries(hasBacklog bool) {
+	maxBytes := maxRetryBytes
+	if s.isFollower() {
+		maxBytes = upstreamBytesPerSecond / 2 // The other half is for new submissions.
+	}
+	if !hasBacklog {
+		s.queue = append(s.queue, limitBytes(s.pool.ListUnordered(retryInterval/2), maxBytes)...)
+	}
+}
+
+// limitBytes returns the first entries up to maxBytes, and at least one.
+func limitBytes(entries []*mempool.Entry, maxBytes int) []*mempool.Entry {
+	for index, e := range entries {
+		if maxBytes -= len(e.Raw); maxBytes < 0 {
+			return entries[:max(index, 1)]
+		}
+	}
+	return entries
+}
+
+func (s *Sender) sendBatch(now time.Time) {
+	load := s.pool.GetLoad()
+	pause := max(time.Duration(load*float64(s.config.Network.ValidatorSet.Size())*float64(time.Second)/leaderMessageRate), minBatchInterval)
+	batch := s.queue
+	if s.isFollower() {
+		batch = s.selectUpstreamBatch()
+	}
+	s.queue = s.queue[len(batch):]
+	messages := encodeBatch(s.pool.MarkForwarded(batch))
+	byteCount := 0
+	for _, message := range messages {
+		byteCount += len(message)
+		for _, to := range s.recipients {
+			if to != s.config.Self {
+				s.environment.Send(mempool.KindForwarded.GetChannel(), to, message)
+			}
+		}
+	}
+	if s.isFollower() {
+		pause = max(pause, time.Duration(byteCount)*time.Second/upstreamBytesPerSecond)
+	}
+	s.nextBatchAt = now.Add(pause)
+}
+
+// selectUpstreamBatch returns the start of the queue. If the rest must wait, it first sorts the queue, so that a high tip overtakes a burst.
+func (s *Sender) selectUpstreamBatch() []*mempool.Entry {
+	if batch := limitBytes(s.queue, mempool.MaxMessageBytes); len(batch) == len(s.queue) {
+		return batch
+	}
+	isQueued := make(map[*mempool.Entry]bool)
+	for _, e := range s.queue {
+		isQueued[e] = true
+	}
+	s.queue = slices.DeleteFunc(s.pool.ListUnordered(0), func(e *mempool.Entry) bool { return !isQueued[e] })
+	return limitBytes(s.queue, mempool.MaxMessageBytes)
+}
+
+// encodeBatch adds the sender hints to each message whose transactions all have one.
+func encodeBatch(entries []*mempool.Entry) [][]byte {
+	items := make([][]byte, len(entries))
+	for index, e := range entries {
+		items[index] = e.Raw
+	}
+	messages := mempool.EncodeMessages(mempool.KindForwarded, items)
+	for index, message := range messages {
+		_, encoded, _ := mempool.DecodeMessage(message) // It was just encoded.
+		var hinted []*mempool.Entry
+		hinted, entries = entries[:len(encoded)], entries[len(encoded):]
+		if slices.ContainsFunc(hinted, func(e *mempool.Entry) bool { return e.GetHint() == nil }) {
+			continue
+		}
+		for _, e := range hinted {
+			messages[index] = append(messages[index], e.GetHint()[:]...)
+		}
+	}
+	return messages
+}

@@ -1,0 +1,113 @@
+package mempool
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+)
+
+// offer is what a transaction bids and asks for. It needs no sender recovery.
+type offer struct {
+	// feeCap and tipCap are in wei, limited to math.MaxInt64.
+	feeCap, tipCap int64
+	gasLimit       uint64
+	byteCount      int
+	class          callClass
+}
+
+func newOffer(transaction *types.Transaction) offer {
+	return offer{
+		feeCap: clampFee(transaction.GasFeeCap()), tipCap: clampFee(transaction.GasTipCap()),
+		gasLimit: transaction.Gas(), byteCount: int(transaction.Size()), class: classifyCall(transaction),
+	}
+}
+
+func clampFee(fee *big.Int) int64 {
+	if !fee.IsInt64() {
+		return math.MaxInt64
+	}
+	return fee.Int64()
+}
+
+func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-baseFee) }
+
+// GetEffectiveTip returns the tip by which pools rank transaction. It is negative if the fee cap is below baseFee.
+func GetEffectiveTip(transaction *types.Transaction, baseFee *big.Int) int64 {
+	fees := offer{feeCap: clampFee(transaction.GasFeeCap()), tipCap: clampFee(transaction.GasTipCap())}
+	return fees.getTip(clampFee(baseFee))
+}
+
+// nonceChain iterates over the entries of one sender that can execute one after the other.
+type nonceChain struct {
+	head *chainHead
+	// entry is nil after the last one.
+	entry *Entry
+	// tip is the lowest effective tip, and sequence the highest, of entry and its predecessors in the chain.
+	tip      int64
+	sequence uint64
+	// isRestricted means that only the restriction of delegated senders keeps entry out of a payload.
+	isRestricted bool
+
+	account *account
+	// following has the account's entries above entry. balance and chargedBytes count those up to entry.
+	following    []*Entry
+	balance      uint256.Int
+	chargedBytes int
+}
+
+// startChain returns the chain of a from nonce on. Its entries below nonce count as ordered, and use its balance.
+func (a *account) startChain(nonce uint64, head *chainHead) nonceChain {
+	index := a.findNonce(nonce)
+	c := nonceChain{head: head, account: a, following: a.entries[index:], balance: a.Balance, tip: math.MaxInt64}
+	for entries := a.entries[:index]; len(entries) > 0; {
+		ordered := entries[0]
+		for ; len(entries) > 0 && entries[0].nonce == ordered.nonce; entries = entries[1:] {
+			if entries[0].orderedHeight > ordered.orderedHeight {
+				ordered = entries[0]
+			}
+		}
+		c.chargeEntry(ordered)
+	}
+	c.selectVariant(nonce)
+	return c
+}
+
+func (c *nonceChain) advance() { c.selectVariant(c.entry.nonce + 1) }
+
+func (c *nonceChain) chargeEntry(e *Entry) {
+	deductCost(&c.balance, &e.cost)
+	if c.account.IsDelegated {
+		c.chargedBytes += CountChargedBytes(e.Transaction)
+	}
+}
+
+// selectVariant moves to the affordable variant of nonce with the highest tip. One that has waited while execution
+// rejected more of the others goes first, so that variants which are never paid cannot exclude it.
+func (c *nonceChain) selectVariant(nonce uint64) {
+	baseFee := c.head.nextBaseFee
+	var best *Entry
+	for ; len(c.following) > 0 && c.following[0].nonce == nonce; c.following = c.following[1:] {
+		e := c.following[0]
+		if e.cost.Gt(&c.balance) || e.getTip(baseFee) < 0 {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(e.skippedVariantCount, best.skippedVariantCount), cmp.Compare(e.getTip(baseFee), best.getTip(baseFee))) > 0 {
+			best = e
+		}
+	}
+	if c.entry = best; best == nil {
+		return
+	}
+	c.chargeEntry(best)
+	c.tip, c.sequence = min(c.tip, best.getTip(baseFee)), max(c.sequence, best.sequence)
+	c.isRestricted = c.head.isRestricted && c.chargedBytes > RestrictedSenderBytes
+}
+
+func deductCost(balance, cost *uint256.Int) {
+	if _, isNegative := balance.SubOverflow(balance, cost); isNegative {
+		balance.Clear()
+	}
+}

@@ -1,0 +1,144 @@
+package mempool
+
+import (
+	"cmp"
+	"container/heap"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// turnCost is the work that a sender gets in one round of the turn list. Within a round, transactions are served in
+// order of arrival. With shorter turns, new senders would starve a sender's second transaction.
+const turnCost = 10 * time.Millisecond
+
+// Candidate is the next executable entry of a sender. It is valid until the Schedule changes.
+type Candidate struct {
+	*Entry
+	// Estimate is what the entry will probably use of a block.
+	Estimate protocol.Entry
+	// Tip is the lowest effective tip of the entry and of its predecessors in the schedule.
+	Tip int64
+
+	chain nonceChain
+	// usage is the cost of the sender's recent, ordered and scheduled transactions, including the entry.
+	usage time.Duration
+	// heapIndexes is indexed by protocol.List.
+	heapIndexes [2]int
+}
+
+func (c *Candidate) getRound() time.Duration { return c.usage / turnCost }
+
+// candidateHeap orders the tip list by tip, and the turn list by round. Ties go in order of arrival.
+type candidateHeap struct {
+	list       protocol.List
+	candidates []*Candidate
+}
+
+func (h *candidateHeap) Len() int { return len(h.candidates) }
+
+func (h *candidateHeap) Less(i, j int) bool {
+	a, b := h.candidates[i], h.candidates[j]
+	order := cmp.Compare(b.Tip, a.Tip)
+	if h.list == protocol.TurnList {
+		order = cmp.Compare(a.getRound(), b.getRound())
+	}
+	return order < 0 || order == 0 && a.chain.sequence < b.chain.sequence
+}
+
+func (h *candidateHeap) Swap(i, j int) {
+	h.candidates[i], h.candidates[j] = h.candidates[j], h.candidates[i]
+	h.candidates[i].heapIndexes[h.list], h.candidates[j].heapIndexes[h.list] = i, j
+}
+
+func (h *candidateHeap) Push(value any) {
+	added := value.(*Candidate)
+	added.heapIndexes[h.list] = len(h.candidates)
+	h.candidates = append(h.candidates, added)
+}
+
+func (h *candidateHeap) Pop() any {
+	last := h.candidates[len(h.candidates)-1]
+	h.candidates = h.candidates[:len(h.candidates)-1]
+	return last
+}
+
+// Schedule yields executable entries in the orders of both lists. Each sender's entries come in nonce order, whichever
+// list takes them. Building one costs a constant time for each sender. It is valid while the pool's mutex is held.
+type Schedule struct {
+	pool  *Pool
+	heaps [2]candidateHeap
+}
+
+// newSchedule calls getStart for each account. It returns the account's next nonce and the cost of its ordered entries,
+// or false to leave the account out.
+func (p *Pool) newSchedule(getStart func(*account) (nonce uint64, orderedCost time.Duration, isEligible bool)) *Schedule {
+	s := &Schedule{pool: p, heaps: [2]candidateHeap{{list: protocol.TipList}, {list: protocol.TurnList}}}
+	head := p.head.Load()
+	for _, a := range p.table.accounts {
+		nonce, orderedCost, isEligible := getStart(a)
+		if !isEligible || nonce > a.entries[len(a.entries)-1].nonce {
+			continue
+		}
+		next := &Candidate{chain: a.startChain(nonce, head), usage: p.estimator.getUsage(a.address) + orderedCost}
+		if s.loadEntry(next) {
+			s.heaps[protocol.TipList].Push(next)
+			s.heaps[protocol.TurnList].Push(next)
+		}
+	}
+	heap.Init(&s.heaps[protocol.TipList])
+	heap.Init(&s.heaps[protocol.TurnList])
+	return s
+}
+
+// loadEntry makes c describe the current entry of its chain, and reports whether a payload may hold that.
+func (s *Schedule) loadEntry(c *Candidate) bool {
+	if c.chain.entry == nil || c.chain.isRestricted {
+		return false
+	}
+	c.Entry, c.Tip, c.Estimate = c.chain.entry, c.chain.tip, s.pool.estimateEntry(c.chain.entry)
+	c.usage += s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
+	return true
+}
+
+// GetFirst returns the best candidate in the order of list, or nil if the schedule is empty.
+func (s *Schedule) GetFirst(list protocol.List) *Candidate {
+	if len(s.heaps[list].candidates) == 0 {
+		return nil
+	}
+	return s.heaps[list].candidates[0]
+}
+
+// Advance replaces c by its sender's next entry.
+func (s *Schedule) Advance(c *Candidate) {
+	c.chain.advance()
+	if !s.loadEntry(c) {
+		s.RemoveSender(c)
+		return
+	}
+	for list := range s.heaps {
+		heap.Fix(&s.heaps[list], c.heapIndexes[list])
+	}
+}
+
+// RemoveSender removes c and its sender's later entries.
+func (s *Schedule) RemoveSender(c *Candidate) {
+	for list := range s.heaps {
+		heap.Remove(&s.heaps[list], c.heapIndexes[list])
+	}
+}
+
+// drain calls visit for the entries in about the order in which full blocks would execute them.
+func (s *Schedule) drain(visit func(*Candidate)) {
+	var tipLead time.Duration
+	for len(s.heaps[protocol.TipList].candidates) > 0 {
+		list, sign := protocol.TipList, time.Duration(1)
+		if tipLead > 0 {
+			list, sign = protocol.TurnList, -1
+		}
+		next := s.GetFirst(list)
+		tipLead += sign * s.pool.capacity.ComputeCost(next.Estimate.Work.Work)
+		visit(next)
+		s.Advance(next)
+	}
+}
