@@ -72,7 +72,7 @@ func (v *validator) enterLatestEpoch() error {
 		}
 	}
 	if previous := v.epoch.Swap(e); previous != nil {
-		v.pool.EnterEpoch(e.network, e.self, e.mesh)
+		v.path.EnterEpoch(e.network, e.self, e.mesh)
 	}
 	return nil
 }
@@ -80,8 +80,8 @@ func (v *validator) enterLatestEpoch() error {
 // storeParentPayload leaves any gap below the epoch's parent to the syncer, because no engine serves an earlier epoch.
 func (v *validator) storeParentPayload(e *epoch) error {
 	parent := e.network.GetParentPayload()
-	if v.pool != nil && v.payloads.Last().Load().Hash == parent.ParentHash {
-		v.pool.FinalizePayload(parent)
+	if v.path != nil && v.payloads.Last().Load().Hash == parent.ParentHash {
+		v.path.FinalizePayload(parent)
 	}
 	return v.payloads.SkipTo(parent)
 }
@@ -115,16 +115,12 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 
 // wireTransactionPath builds the path and its pool in the first epoch. Both outlast it.
 func (v *validator) wireTransactionPath(e *epoch) error {
-	if v.pool == nil {
-		v.pool = mempool.New(mempool.Config{
+	if v.path == nil {
+		v.path = transactionpath.NewService(mempool.Config{
 			Network: e.network, Self: e.self, BlockInterval: v.config.Consensus.BlockInterval.Duration, Now: time.Now, Logger: v.getLogger("mempool"),
 			NextLeaders:      func(count int) []quorum.ValidatorIndex { return v.getEpoch().engine.NextLeaders(count) },
 			GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
-		}, e.mesh, v.chain, v.transactions, func(config mempool.Config, environment mempool.Environment) *mempool.Machine {
-			path := transactionpath.New(config, environment)
-			v.path = path
-			return path.Machine
-		})
+		}, e.mesh, v.chain, v.transactions)
 	}
 	e.mesh.OnConnect(v.path.ObserveConnection)
 	return nil

@@ -84,7 +84,7 @@ func (v *validator) getParts(e *epoch) Parts {
 	start := time.Now()
 	return Parts{
 		Config: v.config, Network: e.network, Keys: e.keys, Signer: e.signer, Mesh: e.mesh, Observer: v.observer,
-		Application: e.ordering.Application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
+		Application: e.ordering.Application, Pool: v.path.Pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.ordering.FindOldestDuty(time.Since(start)) },
 		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness, IsFirstEngine: v.getEpoch() == nil,
 		ObserveLeaderChange: func() {

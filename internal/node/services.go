@@ -36,7 +36,7 @@ func (v *validator) runServices(ctx context.Context) error {
 	services := serviceTable{
 		"observer":  v.observer.Run,
 		"end scan":  v.endAnchors.Run,
-		"mempool":   v.pool.Run,
+		"mempool":   v.path.Run,
 		"rpc":       v.server.Run,
 		"progress":  v.logProgress,
 		"resources": v.monitorResources,

@@ -20,7 +20,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
-	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/readiness"
@@ -45,8 +44,7 @@ type validator struct {
 
 	observer     *observer.Observer
 	transactions *execution.TransactionCache
-	path         transactionpath.Path
-	pool         *mempool.Pool
+	path         *transactionpath.Service
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
 	endAnchors   *endscan.Gate
@@ -172,7 +170,7 @@ func (v *validator) wireServer() (err error) {
 		Network: v.network, GetEpoch: v.describeEpoch, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
 		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
-		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: current, Pool: v.pool, Observer: v.getHistory(), Mesh: current,
+		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: current, Pool: v.path.Pool, Observer: v.getHistory(), Mesh: current,
 		ListEvidence: v.listEvidence, GetLeadership: v.getLeadership, GetSyncStatus: v.getSyncStatus, GetPayload: v.payloads.GetPayload,
 	})
 	return err

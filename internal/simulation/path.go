@@ -32,15 +32,19 @@ func (p *process) newPath() transactionpath.Path {
 		GetNetworkHeight: func() protocol.Height { return h.process.networkHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
-		DecodeSubmitted: func(raw []byte, tip int64) (*execution.Transaction, error) {
+		DecodeSubmitted: func(_ mempool.Client, raw []byte, _ int64) (*execution.Transaction, error) {
 			p.chargeTransactions(1, submissionTime)
-			return p.ledger.DecodeSubmitted(raw, tip)
+			return p.ledger.DecodeTransaction(raw)
 		},
 		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {
 			p.chargeTransactions(len(encodings), validationTime)
 			p.workload.getCost(h).RecoveryCount += len(encodings)
 			return p.ledger.DecodeReceived(encodings, hints)
 		},
+		StartValidation: func(job func()) {
+			h.process.runAfter(0, func(p *process) { p.runOnWorker(peerWorkers, job) })
+		},
+		ReportInvalid: func(p2p.ChannelID, quorum.ValidatorIndex, error) {},
 		Send: func(channel p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
 			h.process.sendPathMessage(channel, to, message)
 		},

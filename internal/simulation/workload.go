@@ -208,7 +208,7 @@ func (w *workload) computePercentiles(minTip int64) (p50, p99, highest time.Dura
 
 func (s *Simulation) signTransaction(next *transaction) {
 	next.raw = s.ledger.NewTransaction(next.Transaction)
-	decoded, _ := s.ledger.DecodeSubmitted(next.raw, 0) // The ledger has just encoded it.
+	decoded, _ := s.ledger.DecodeTransaction(next.raw) // The ledger has just encoded it.
 	next.hash = decoded.Hash()
 }
 

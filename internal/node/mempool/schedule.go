@@ -23,7 +23,7 @@ type Candidate struct {
 	chain nonceChain
 	// usage is the cost of the sender's recent, ordered and scheduled transactions, including the entry.
 	usage time.Duration
-	// heapIndexes is indexed by protocol.List.
+	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
 }
 
@@ -59,7 +59,7 @@ func (h *candidateHeap) Push(value any) {
 
 func (h *candidateHeap) Pop() any {
 	last := h.candidates[len(h.candidates)-1]
-	h.candidates = h.candidates[:len(h.candidates)-1]
+	h.candidates, last.heapIndexes[h.list] = h.candidates[:len(h.candidates)-1], -1
 	return last
 }
 
@@ -101,29 +101,36 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 	return true
 }
 
-// GetFirst returns the best candidate in the order of list, or nil if the schedule is empty.
-func (s *Schedule) GetFirst(list protocol.List) *Candidate {
-	if len(s.heaps[list].candidates) == 0 {
-		return nil
-	}
-	return s.heaps[list].candidates[0]
-}
+// HasCandidate reports whether list can take another entry. While the turn list can, so can the tip list.
+func (s *Schedule) HasCandidate(list protocol.List) bool { return len(s.heaps[list].candidates) > 0 }
 
-// Advance replaces c by its sender's next entry.
-func (s *Schedule) Advance(c *Candidate) {
+// GetFirst returns the best candidate in the order of list, which must have one.
+func (s *Schedule) GetFirst(list protocol.List) *Candidate { return s.heaps[list].candidates[0] }
+
+// Advance replaces c, which list has taken, by its sender's next entry. A sender in the tip list gets no more turns,
+// so that list holds only the highest tips.
+func (s *Schedule) Advance(c *Candidate, list protocol.List) {
 	c.chain.advance()
 	if !s.loadEntry(c) {
 		s.RemoveSender(c)
 		return
 	}
-	for list := range s.heaps {
-		heap.Fix(&s.heaps[list], c.heapIndexes[list])
+	heap.Fix(&s.heaps[protocol.TipList], c.heapIndexes[protocol.TipList])
+	if list == protocol.TipList {
+		s.removeFromHeap(c, protocol.TurnList)
+	} else {
+		heap.Fix(&s.heaps[protocol.TurnList], c.heapIndexes[protocol.TurnList])
 	}
 }
 
 // RemoveSender removes c and its sender's later entries.
 func (s *Schedule) RemoveSender(c *Candidate) {
-	for list := range s.heaps {
+	s.removeFromHeap(c, protocol.TipList)
+	s.removeFromHeap(c, protocol.TurnList)
+}
+
+func (s *Schedule) removeFromHeap(c *Candidate, list protocol.List) {
+	if c.heapIndexes[list] >= 0 {
 		heap.Remove(&s.heaps[list], c.heapIndexes[list])
 	}
 }
@@ -131,14 +138,14 @@ func (s *Schedule) RemoveSender(c *Candidate) {
 // drain calls visit for the entries in about the order in which full blocks would execute them.
 func (s *Schedule) drain(visit func(*Candidate)) {
 	var tipLead time.Duration
-	for len(s.heaps[protocol.TipList].candidates) > 0 {
+	for s.HasCandidate(protocol.TipList) {
 		list, sign := protocol.TipList, time.Duration(1)
-		if tipLead > 0 {
+		if tipLead > 0 && s.HasCandidate(protocol.TurnList) {
 			list, sign = protocol.TurnList, -1
 		}
 		next := s.GetFirst(list)
 		tipLead += sign * s.pool.capacity.ComputeCost(next.Estimate.Work.Work)
 		visit(next)
-		s.Advance(next)
+		s.Advance(next, list)
 	}
 }

@@ -57,6 +57,11 @@ func (v *View) GetNonce(sender common.Address) (nonce uint64, isPooled bool) {
 // EstimateEntry returns what e will probably use of a block.
 func (v *View) EstimateEntry(e *Entry) protocol.Entry { return v.pool.estimateEntry(e) }
 
+// EstimateUnknown returns a guess for a payload entry that is not pooled.
+func (v *View) EstimateUnknown(raw []byte) protocol.Entry {
+	return v.pool.estimator.estimateUse(common.Address{}, &offer{byteCount: len(raw)})
+}
+
 // IsLate reports whether a witness holds the leader responsible for e, or for a later nonce of its sender.
 func (v *View) IsLate(e *Entry) bool {
 	return slices.ContainsFunc(e.account.entries[e.account.findNonce(e.nonce):], func(later *Entry) bool { return v.now.Before(later.lateUntil) })

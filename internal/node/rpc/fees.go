@@ -21,7 +21,7 @@ func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, er
 		if err := api.server.config.Checkpoints.CheckCurrent(); err != nil {
 			return nil, err
 		}
-		tip, _ := api.server.suggestTip(api.server.takeSnapshot())
+		tip, _ := api.server.suggestTip()
 		return (*hexutil.Big)(tip), nil
 	})
 }
@@ -34,7 +34,7 @@ func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
 		if err != nil {
 			return nil, err
 		}
-		tip, _ := api.server.suggestTip(chain)
+		tip, _ := api.server.suggestTip()
 		price := new(big.Int).Lsh(header.BaseFee, 1)
 		return (*hexutil.Big)(price.Add(price, tip)), nil
 	})
@@ -71,7 +71,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 			}
 		}
 		history.BaseFees = append(history.BaseFees, (*hexutil.Big)(execution.ComputeNextBaseFee(chain.getCapacity(child), newest)))
-		if tip, isCongested := api.server.suggestTip(chain); isCongested && newest.Payload.Height+maxTipWindowBlocks > chain.latest {
+		if tip, isCongested := api.server.suggestTip(); isCongested && newest.Payload.Height+maxRaisedRewardAge > chain.latest {
 			history.raiseRewards(tip)
 		}
 		return history, ctx.Err()

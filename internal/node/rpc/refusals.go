@@ -64,7 +64,7 @@ func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time
 func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
 	priorHeight := s.config.Chain.Head().Load().Height()
 	address, connection := jsonrpc.GetClient(ctx).GetKeys()
-	submission, err := s.config.Pool.SubmitForClient(mempool.Client{Address: address, Connection: connection}, raw)
+	submission, err := s.config.Pool.Submit(mempool.Client{Address: address, Connection: connection}, raw)
 	switch {
 	case errors.Is(err, execution.ErrStatePruned):
 		return nil, errkind.Unavailablef("%w", err)
@@ -100,7 +100,7 @@ func (s *Server) resolveDrop(ctx context.Context, dropped *acceptedSend) (locati
 	switch {
 	case found || err != nil && !errors.Is(err, gaps.ErrMissing):
 		return location, err
-	case errors.Is(dropped.Err(), mempool.ErrOverloaded), isNonceUsed && s.config.Chain.ListGaps().GetHighest().Last <= dropped.priorHeight:
+	case isNonceUsed && s.config.Chain.ListGaps().GetHighest().Last <= dropped.priorHeight:
 		return location, refusal{dropped.Err()}
 	default:
 		return location, fmt.Errorf("%w: %s", errOutcomeUnknown, dropped.Err().Error())

@@ -114,7 +114,6 @@ type Config struct {
 // Server is the JSON-RPC endpoint of one node.
 type Server struct {
 	config    Config
-	tips      tipOracle
 	listener  *net.TCPListener
 	transport *jsonrpc.Server
 	// startingHeight is the executed height at the start of the node.

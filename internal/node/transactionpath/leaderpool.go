@@ -1,70 +1,162 @@
 package transactionpath
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/duty"
 	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/forwarding"
+	"github.com/pinchain/pinchain/internal/node/mempool/inclusion"
+	"github.com/pinchain/pinchain/internal/node/mempool/proposal"
 	"github.com/pinchain/pinchain/internal/node/ordering"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// maxLeaderLag is the chain time by which a leader's execution may trail that of f+1 validators.
-const maxLeaderLag = 2 * time.Second
+// maxLagDuration is the time for which a leader's execution may stay more than a window behind that of f+1 validators.
+const maxLagDuration = 2 * time.Second
 
 // LeaderPool is the Path in which entry nodes forward to the leader's pool.
 type LeaderPool struct {
-	*mempool.Machine
-	config mempool.Config
-	chain  mempool.Chain
+	*mempool.Pool
+	*proposal.Selector
+	config      mempool.Config
+	environment mempool.Environment
+	sender      *forwarding.Sender
+	receiver    *forwarding.Receiver
+	monitor     *inclusion.Monitor
+
+	validatorCount atomic.Int64
+	// currentAt is the time of the last tick at which execution was within a window of the network's.
+	currentAt time.Time
+	isLagging atomic.Bool
 }
 
 var _ Path = (*LeaderPool)(nil)
 
 // New returns the path that nodes run.
 func New(config mempool.Config, environment mempool.Environment) *LeaderPool {
-	return &LeaderPool{
-		Machine: mempool.NewMachine(config, environment), config: config, chain: environment.Chain,
+	pool := mempool.New(config, environment)
+	p := &LeaderPool{
+		Pool: pool, Selector: proposal.NewSelector(environment, pool), config: config, environment: environment, currentAt: config.Now(),
+		sender: forwarding.NewSender(config, environment, pool), receiver: forwarding.NewReceiver(config, environment, pool),
+		monitor: inclusion.New(config, environment, pool),
 	}
+	p.validatorCount.Store(int64(config.Network.ValidatorSet.Size()))
+	return p
+}
+
+// EnterEpoch implements Path. It must not overlap with ReceiveMessage.
+func (p *LeaderPool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex) {
+	p.validatorCount.Store(int64(network.ValidatorSet.Size()))
+	p.receiver.EnterEpoch(network)
+	p.Pool.EnterEpoch(network)
+	p.sender.EnterEpoch(network, self)
+	p.monitor.EnterEpoch(network, self)
 }
 
 // SubmitTransaction implements Path.
 func (p *LeaderPool) SubmitTransaction(raw []byte) (Submission, error) {
-	submission, err := p.SubmitTracked(raw)
+	submission, err := p.Submit(mempool.Client{}, raw)
 	if err != nil {
 		return nil, err
 	}
 	return submission, nil
 }
 
+// ReceiveMessage implements Path. An error wraps errkind.ErrInvalid only if no honest node sends message.
+func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) error {
+	kind, items, hints, err := mempool.SplitMessage(message)
+	isFromFollower := int64(from) >= p.validatorCount.Load()
+	switch {
+	case err != nil:
+		return err
+	case isFromFollower && kind == mempool.KindForwarded:
+		return p.submitBatch(items)
+	case isFromFollower:
+		return errkind.Invalidf("a follower sent a message of kind %d", kind)
+	case kind == mempool.KindForwarded || kind == mempool.KindRelayed:
+		p.receiver.ReceiveBatch(from, kind, items, hints)
+		return nil
+	default:
+		return p.monitor.ReceiveMessage(from, kind, items)
+	}
+}
+
+// submitBatch makes this validator the entry node of a follower's transactions, under the rules for clients.
+func (p *LeaderPool) submitBatch(items [][]byte) (firstErr error) {
+	for _, raw := range items {
+		_, err := p.Submit(mempool.Client{}, raw)
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// Tick implements Path. Calls must not overlap. An error is a failure to read the chain.
+func (p *LeaderPool) Tick() (deadline time.Time, err error) {
+	if err := p.Pool.Tick(); err != nil {
+		return deadline, err
+	}
+	p.updateLag()
+	deadline = p.sender.Tick()
+	receiverDeadline := p.receiver.Tick()
+	monitorDeadline, err := p.monitor.Tick()
+	for _, other := range []time.Time{receiverDeadline, monitorDeadline} {
+		if !other.IsZero() && other.Before(deadline) {
+			deadline = other
+		}
+	}
+	return deadline, err
+}
+
+func (p *LeaderPool) updateLag() {
+	now := p.config.Now()
+	if p.config.GetNetworkHeight() <= p.environment.Chain.Head().Load().Height()+p.GetCapacity().CountWindowBlocks() {
+		p.currentAt = now
+	}
+	p.isLagging.Store(now.Sub(p.currentAt) >= maxLagDuration)
+}
+
+// IsUnfitToLead reports whether this node stays so far behind the network that it cannot select transactions.
+func (p *LeaderPool) IsUnfitToLead() bool { return p.isLagging.Load() }
+
+// ObservePayload implements ordering.Mempool.
+func (p *LeaderPool) ObservePayload(payload *protocol.SealedPayload) {
+	p.Pool.ObservePayload(payload)
+	p.monitor.ObservePayload(payload)
+}
+
+// FinalizePayload implements ordering.Mempool.
+func (p *LeaderPool) FinalizePayload(payload *protocol.SealedPayload) {
+	p.Pool.FinalizePayload(payload)
+	p.monitor.ObservePayload(payload)
+}
+
+// ObserveConnection implements Path.
+func (p *LeaderPool) ObserveConnection(peer quorum.ValidatorIndex) { p.sender.ObserveConnection(peer) }
+
+// ObserveLeaders implements Path.
+func (p *LeaderPool) ObserveLeaders(uint64) {
+	p.monitor.ObserveLeaderChange()
+	p.environment.RequestTick()
+}
+
+// CountLateTransactions returns how often this node has sent a transaction to witnesses.
+func (p *LeaderPool) CountLateTransactions() uint64 { return p.monitor.CountLateTransactions() }
+
 // NewOrdering implements Path.
 func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	duties := duty.NewTracker(duty.Config{
 		Self: epoch.Self, Pins: epoch.Pins, Anchors: epoch.Anchors, Changes: epoch.Changes,
-		GetTransactionWait: p.GetInclusionWait, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
+		GetTransactionWait: p.monitor.GetWait, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
 	})
 	application := &ordering.Application{
-		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: singleListMempool{p.Machine}, Executor: epoch.Executor,
+		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: p, Executor: epoch.Executor,
 		Now: epoch.GetNetworkTime, ObserveProposal: duties.ObserveProposal, GetPendingChange: epoch.Changes.GetPendingChange,
 		GetAcknowledgement: epoch.Acknowledgements.GetAcknowledgement,
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
-}
-
-// IsUnfitToLead reports whether this node executes so far behind the network that it cannot select transactions.
-func (p *LeaderPool) IsUnfitToLead() bool {
-	maxBlockCount := protocol.Height((maxLeaderLag + p.config.BlockInterval - 1) / p.config.BlockInterval)
-	return p.config.GetNetworkHeight() > p.chain.Head().Load().Height()+maxBlockCount
-}
-
-// ObserveLeaders implements Path.
-func (p *LeaderPool) ObserveLeaders(term uint64) {
-	p.ObserveLeaderChange()
-}
-
-// singleListMempool proposes only a tip list.
-type singleListMempool struct{ *mempool.Machine }
-
-func (m singleListMempool) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, _ protocol.Height) protocol.TransactionLists {
-	return protocol.TransactionLists{m.Machine.SelectTransactions(parent, timestamp)}
 }

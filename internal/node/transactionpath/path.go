@@ -43,8 +43,7 @@ type Path interface {
 type Submission interface {
 	// Done is closed when the outcome is known.
 	Done() <-chan struct{}
-	// Err is then nil if the transaction is executed. If it wraps mempool.ErrOverloaded, the client is told that the
-	// transaction was refused, and otherwise that its outcome is unknown.
+	// Err is then nil if the transaction is executed. Otherwise the client is told that its outcome is unknown.
 	Err() error
 }
 

@@ -107,15 +107,15 @@ func (l *Ledger) NewTransaction(spec Transaction) []byte {
 	return transaction.Raw
 }
 
-// DecodeSubmitted implements mempool.Environment. It accepts only the results of NewTransaction.
-func (l *Ledger) DecodeSubmitted(raw []byte, _ int64) (*execution.Transaction, error) {
+// DecodeTransaction accepts only the results of NewTransaction.
+func (l *Ledger) DecodeTransaction(raw []byte) (*execution.Transaction, error) {
 	if transaction := l.transactions[string(raw)]; transaction != nil {
 		return transaction, nil
 	}
 	return nil, errkind.ErrInvalid
 }
 
-// DecodeReceived implements mempool.Environment likewise.
+// DecodeReceived implements mempool.Environment, likewise.
 func (l *Ledger) DecodeReceived(encodings [][]byte, _ []byte) (transactions []*execution.Transaction) {
 	for _, raw := range encodings {
 		transactions = append(transactions, l.transactions[string(raw)])
@@ -177,7 +177,7 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 		block.EntryIndexes, block.Charges = append(block.EntryIndexes, index), append(block.Charges, meter.AddPaid(list, entry))
 		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
 		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, entry.Work)
-		block.Receipts, block.gasUsed = append(block.Receipts, &types.Receipt{GasUsed: entry.GasUsed}), block.gasUsed+entry.GasUsed
+		block.Receipts, block.gasUsed = append(block.Receipts, &types.Receipt{TxHash: transaction.Hash(), GasUsed: entry.GasUsed}), block.gasUsed+entry.GasUsed
 	}
 	balance := meter.BuildBalance()
 	block.Window, block.TipLead = balance.Window, balance.TipLead

@@ -1,0 +1,134 @@
+// Package proposal selects the two lists of a leader's payload.
+//
+// It runs the meter of execution on estimates, and stops when a block would be full. Execution then enforces the
+// budget, the window and the equal shares of the lists, so a wrong estimate costs only a smaller or a cut block.
+//
+// Invariants:
+//   - A proposal continues each sender's nonces without a gap, counting its unexecuted ancestors.
+//   - All entries of a sender are in one list, and no waiting entry outbids those of the tip list.
+//   - No clock limits a proposal.
+package proposal
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// reserveDivisor gives the share of the largest budget that a proposal leaves for errors of the estimates. A block is
+// full below one half and cut at zero, so both errors have the same margin. The reserve carries over, and costs no throughput.
+const reserveDivisor = 4
+
+// Selector builds proposals from a pool. It is safe for concurrent use.
+type Selector struct {
+	environment mempool.Environment
+	pool        *mempool.Pool
+
+	mutex sync.Mutex
+	// limitedHeights has the recent heights whose proposals left entries waiting because of the estimates.
+	limitedHeights []protocol.Height
+}
+
+// NewSelector returns a selector of the entries of pool.
+func NewSelector(environment mempool.Environment, pool *mempool.Pool) *Selector {
+	return &Selector{environment: environment, pool: pool}
+}
+
+// request describes the payload to fill.
+type request struct {
+	parent             *protocol.SealedPayload
+	timestamp          protocol.Timestamp
+	acknowledgedHeight protocol.Height
+	// exempt is the result of findExemptEntry.
+	exempt *mempool.Candidate
+	// requiresAuthorities excludes the entries whose authorities have not been recovered.
+	requiresAuthorities bool
+}
+
+// SelectTransactions implements ordering.Mempool.
+func (s *Selector) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, acknowledgedHeight protocol.Height) protocol.TransactionLists {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := request{parent: parent, timestamp: timestamp, acknowledgedHeight: acknowledgedHeight, exempt: s.findExemptEntry(parent)}
+	filled := s.fillPayload(next)
+	if recoverAuthorities(filled.entries, s.pool.GetCapacity()) {
+		next.requiresAuthorities = true
+		filled = s.fillPayload(next)
+	}
+	s.limitedHeights = slices.DeleteFunc(s.limitedHeights, func(height protocol.Height) bool {
+		return height > parent.Height || height < filled.lastKnownHeight
+	})
+	if filled.isLimited {
+		s.limitedHeights = append(s.limitedHeights, parent.Height+1)
+	}
+	var lists protocol.TransactionLists
+	for _, e := range filled.entries {
+		list := filled.listBySender[e.Sender]
+		lists[list] = append(lists[list], e.Raw)
+	}
+	return lists
+}
+
+// selection is a payload that is being filled.
+type selection struct {
+	// entries is in order of selection.
+	entries      []*mempool.Entry
+	listBySender map[common.Address]protocol.List
+	byteCount    int
+	// isLimited means that the estimates left entries waiting.
+	isLimited       bool
+	lastKnownHeight protocol.Height
+}
+
+// fillPayload returns an empty selection if the chain cannot be read, which Pool.Tick reports.
+func (s *Selector) fillPayload(next request) *selection {
+	filled := &selection{listBySender: make(map[common.Address]protocol.List)}
+	_ = s.pool.Inspect(func(view *mempool.View) {
+		expected := forecastAncestors(view, s.environment.Chain, next.parent)
+		if expected == nil {
+			return
+		}
+		filled.lastKnownHeight = expected.lastKnown.Height()
+		// Witnesses count a block that is not full against the leader, whatever its estimates were.
+		wasOverestimated := slices.Contains(s.limitedHeights, filled.lastKnownHeight) && !view.Capacity.IsFull(expected.lastKnown.GetUsage())
+		filled.addEntries(next, expected, wasOverestimated)
+	})
+	return filled
+}
+
+// addEntries continues beyond the estimated room with the late entries if addsLate is set.
+func (s *selection) addEntries(next request, expected *forecast, addsLate bool) {
+	view, capacity := expected.view, expected.view.Capacity
+	meter := capacity.BeginBlock(expected.balance, next.timestamp, next.acknowledgedHeight)
+	reserve := protocol.Work{Total: capacity.MaxBudget.Total / reserveDivisor, Serial: capacity.MaxBudget.Serial / reserveDivisor, Bytes: capacity.MaxBudget.Bytes / reserveDivisor}
+	hasRoom := func() bool { return meter.GetRoom().Subtract(reserve).IsPositive() }
+	addCandidate := func(c *mempool.Candidate, list protocol.List) {
+		meter.AddPaid(list, c.Estimate)
+		expected.addEntry(c.Entry)
+		s.entries, s.listBySender[c.Sender], s.byteCount = append(s.entries, c.Entry), list, s.byteCount+len(c.Raw)
+	}
+	if next.exempt != nil && hasRoom() && view.FindEncoding(next.exempt.Raw) != nil {
+		addCandidate(next.exempt, meter.SelectList(true, true))
+	}
+
+	schedule := view.NewSchedule(expected.senders)
+	for schedule.HasCandidate(protocol.TipList) && uint64(len(s.entries)) < capacity.Limits.TransactionCount {
+		list := meter.SelectList(true, schedule.HasCandidate(protocol.TurnList))
+		c := schedule.GetFirst(list)
+		if s.isLimited = s.isLimited || !hasRoom(); s.isLimited && !addsLate {
+			return
+		}
+		fitsEstimates := !s.isLimited && meter.IsWithinLimits(c.Estimate) || addsLate && view.IsLate(c.Entry)
+		isPredictable := !expected.getSender(c.Sender).IsUncertain && (!next.requiresAuthorities || !c.HasUnrecoveredAuthorities() || view.IsLate(c.Entry))
+		if !fitsEstimates || !isPredictable || uint64(s.byteCount+len(c.Raw)) > capacity.Limits.TransactionBytes {
+			schedule.RemoveSender(c)
+			continue
+		}
+		addCandidate(c, list)
+		schedule.Advance(c, list)
+	}
+}
