@@ -94,7 +94,9 @@ func (e *estimator) estimateUse(sender common.Address, o *offer) protocol.Entry 
 	return protocol.Entry{Work: work, RunsAhead: work.Parallel > 0, GasLimit: o.gasLimit, GasUsed: min(uint64(expected.gasUsed), o.gasLimit), ByteCount: o.byteCount}
 }
 
-func (p *Pool) estimateEntry(e *Entry) protocol.Entry { return p.estimator.estimateUse(e.Sender, &e.offer) }
+func (p *Pool) estimateEntry(e *Entry) protocol.Entry {
+	return p.estimator.estimateUse(e.Sender, &e.offer)
+}
 
 // addTransaction takes an executed transaction. usage is its cost if its block is full, and otherwise 0.
 func (e *estimator) addTransaction(sender common.Address, o *offer, work protocol.TransactionWork, gasUsed uint64, usage time.Duration) {

@@ -18,7 +18,9 @@ const (
 )
 
 // countChargedBytes counts the recovery of each authority as 1 KiB, so a restricted sender gets three.
-func countChargedBytes(byteCount, authorizationCount int) int { return byteCount + authorizationCount<<10 }
+func countChargedBytes(byteCount, authorizationCount int) int {
+	return byteCount + authorizationCount<<10
+}
 
 // CountChargedBytes returns the size of transaction as RestrictedSenderBytes counts it.
 func CountChargedBytes(transaction *execution.Transaction) int {

@@ -150,7 +150,7 @@ func (p *LeaderPool) CountLateTransactions() uint64 { return p.monitor.CountLate
 // NewOrdering implements Path.
 func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	duties := duty.NewTracker(duty.Config{
-		Self: epoch.Self, Pins: epoch.Pins, Anchors: epoch.Anchors, Changes: epoch.Changes,
+		Self: epoch.Self, Pins: epoch.Pins, Anchors: epoch.Anchors, Changes: epoch.Changes, Acknowledgements: epoch.Acknowledgements,
 		GetTransactionWait: p.monitor.GetWait, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
 	})
 	application := &ordering.Application{
