@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/inclusion"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -85,7 +86,7 @@ func (p *process) isServed(h *host) bool {
 	if liar.served == nil {
 		honest := p.listHosts(func(h *host) bool { return h.poolLiar == nil })
 		p.random.Shuffle(len(honest), reflect.Swapper(honest))
-		liar.served = honest[mempool.CountRequiredReports(p.network.ValidatorSet)-1:]
+		liar.served = honest[inclusion.CountRequiredReports(p.network.ValidatorSet)-1:]
 	}
 	return liar.lie == ServeFewValidators && slices.Contains(liar.served, h)
 }

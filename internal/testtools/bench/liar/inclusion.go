@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/inclusion"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -115,7 +116,7 @@ func (l *liar) delayBatches(baseDelays map[mempool.MessageKind]time.Duration, to
 	computeDelay := func() time.Duration {
 		term := getTerm()
 		maxDelay := max(leadership.InclusionDeadline-deadlineMargin-l.config.Consensus.BlockInterval.Duration-time.Duration(finalizationLatency.Load()), 0)
-		reportedShare := float64(term.reporterCount.Load()) / float64(mempool.CountRequiredReports(l.network.ValidatorSet))
+		reportedShare := float64(term.reporterCount.Load()) / float64(inclusion.CountRequiredReports(l.network.ValidatorSet))
 		return time.Duration(float64(maxDelay) * (min(time.Since(term.startedAt).Seconds()/rampTime.Seconds(), 1) - reportedShare))
 	}
 	// Clients would move to the leader if it did not delay their transactions too.

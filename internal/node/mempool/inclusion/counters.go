@@ -1,0 +1,79 @@
+package inclusion
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// fullBlockDivisor gives the part of its duration that a full block takes from the idle counter. To omit a transaction, a leader
+// must then fill four blocks in five, which raises the base fee. With a divisor of 2 it could keep the base fee constant.
+const fullBlockDivisor = 4
+
+// counters measure how long a leader has omitted one transaction. Neither falls below zero.
+type counters struct {
+	// idle grows in blocks that had room, and order in full blocks whose work mostly paid a lower tip.
+	idle, order time.Duration
+}
+
+func (c *counters) getWait() time.Duration { return c.idle + c.order }
+
+// addBlock counts a block that lacks a transaction with the effective tip tip.
+func (c *counters) addBlock(block *blockFacts, tip int64) {
+	if !block.isFull {
+		c.idle += block.duration
+		return
+	}
+	c.idle = max(c.idle-block.duration/fullBlockDivisor, 0)
+	lowerWork, totalWork := block.sumWorkBelow(tip)
+	c.order = max(c.order+lowerWork-(totalWork-lowerWork), 0)
+}
+
+// tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.
+type tipLevel struct {
+	tip            int64
+	cumulativeWork time.Duration
+}
+
+// blockFacts is what the duty rule reads from an executed block. It is equal on all validators, apart from observedAt.
+type blockFacts struct {
+	isFull             bool
+	duration           time.Duration
+	acknowledgedHeight protocol.Height
+	observedAt         time.Time
+	// levels ascend in tip. They are empty unless isFull.
+	levels []tipLevel
+}
+
+func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, now time.Time) *blockFacts {
+	usage := block.GetUsage()
+	facts := &blockFacts{
+		isFull: capacity.IsFull(usage), duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
+		acknowledgedHeight: capacity.GetAcknowledgedHeight(&block.Payload), observedAt: now,
+	}
+	if !facts.isFull {
+		return facts
+	}
+	for _, entry := range execution.SummarizeBlock(capacity, block).Entries {
+		facts.levels = append(facts.levels, tipLevel{entry.Tip, entry.Cost})
+	}
+	slices.SortFunc(facts.levels, func(a, b tipLevel) int { return cmp.Compare(a.tip, b.tip) })
+	for index := 1; index < len(facts.levels); index++ {
+		facts.levels[index].cumulativeWork += facts.levels[index-1].cumulativeWork
+	}
+	return facts
+}
+
+func (b *blockFacts) sumWorkBelow(tip int64) (lowerWork, totalWork time.Duration) {
+	lowerCount, _ := slices.BinarySearchFunc(b.levels, tip, func(level tipLevel, tip int64) int { return cmp.Compare(level.tip, tip) })
+	if lowerCount > 0 {
+		lowerWork = b.levels[lowerCount-1].cumulativeWork
+	}
+	if len(b.levels) > 0 {
+		totalWork = b.levels[len(b.levels)-1].cumulativeWork
+	}
+	return lowerWork, totalWork
+}

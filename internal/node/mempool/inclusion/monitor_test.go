@@ -1,0 +1,239 @@
+package inclusion
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+type spec = mempooltest.Transaction
+
+func TestWaitStartsThreeBlocksAfterTheRelayAndEndsWithTheNonce(t *testing.T) {
+	h := newHarness(t)
+	items := h.declareLate(spec{})
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, items}}, h.sent)
+	h.addEmptyBlocks(relayLeadBlocks - 1)
+	require.Zero(t, h.GetWait())
+	h.addEmptyBlocks(3)
+	require.Equal(t, relayLeadTime+3*blockInterval, h.GetWait())
+	require.Empty(t, h.listSent(mempool.KindWaitReport))
+	h.addEmptyBlocks(1)
+	require.Len(t, h.listSent(mempool.KindWaitReport), validatorCount-1)
+	h.addBlock(h.ledger.NewTransaction(spec{Tip: 1}))
+	require.Zero(t, h.GetWait())
+	require.Empty(t, h.witnessed.byEncoding)
+}
+
+func TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		addBlocks func(*harness)
+		isExcused bool
+	}{
+		"equal tips":            {func(h *harness) { h.addFullBlocks(1, ordinaryTip) }, true},
+		"half with a lower tip": {func(h *harness) { h.addFullBlocks(1, ordinaryTip, 0) }, true},
+		"more with a lower tip": {func(h *harness) { h.addFullBlocks(1, ordinaryTip, ordinaryTip-1, ordinaryTip-1) }, false},
+		"four full in five":     {func(h *harness) { h.addFullBlocks(4, ordinaryTip); h.addEmptyBlocks(1) }, true},
+		"two full in three":     {func(h *harness) { h.addFullBlocks(2, ordinaryTip); h.addEmptyBlocks(1) }, false},
+		"invalid entries":       {func(h *harness) { h.addBlock(h.ledger.NewTransaction(spec{Sender: 9, Nonce: 1, Tip: ordinaryTip})) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.declareLate(spec{})
+			for range 18 {
+				test.addBlocks(h)
+			}
+			require.Equal(t, test.isExcused, h.GetWait() <= leadership.InclusionDeadline, "wait %s", h.GetWait())
+		})
+	}
+}
+
+func TestTransactionHasTheLowestTipOfItsPredecessors(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{Tip: 1}, spec{Nonce: 1, Tip: 10 * ordinaryTip})
+	h.addFullBlocks(20, ordinaryTip)
+	require.Zero(t, h.GetWait())
+}
+
+func TestInvalidTransactionIsNeitherRelayedNorTimed(t *testing.T) {
+	for name, test := range map[string]struct {
+		spec
+		isUnfunded, isRestricted bool
+	}{
+		"nonce gap":          {spec: spec{Nonce: 1}},
+		"below the base fee": {spec: spec{Tip: 1, FeeCap: mempooltest.BaseFee - 1}},
+		"no funds":           {isUnfunded: true},
+		"restricted sender":  {spec: spec{DataBytes: mempool.RestrictedSenderBytes}, isRestricted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.ledger.IsUnfunded[mempooltest.GetAddress(0)], h.isRestricted = test.isUnfunded, test.isRestricted
+			h.declareLate(test.spec)
+			h.addEmptyBlocks(20)
+			require.Zero(t, h.GetWait())
+			require.Empty(t, h.sent)
+			h.now = h.now.Add(witnessedLifetime)
+			h.runTick()
+			require.Empty(t, h.witnessed.senders)
+		})
+	}
+}
+
+func TestBlockCountsOnlyIfItAcknowledgesTheStateInWhichTheTransactionIsValid(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{Nonce: 1})
+	h.acknowledgementLag = 10
+	h.addBlock(h.ledger.NewTransaction(spec{}))
+	h.addEmptyBlocks(9)
+	require.Zero(t, h.GetWait())
+	h.addEmptyBlocks(1)
+	require.Equal(t, relayLeadTime+blockInterval, h.GetWait())
+}
+
+func TestLossOfFundsEndsAWait(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	h.addEmptyBlocks(relayLeadBlocks)
+	require.Positive(t, h.GetWait())
+	h.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
+	h.addEmptyBlocks(1)
+	require.Zero(t, h.GetWait())
+}
+
+func TestPauseOrExecutionLagOfAWitnessIsNoWait(t *testing.T) {
+	h := newHarness(t)
+	for range 20 {
+		h.executeBlock()
+	}
+	items := h.declareLate(spec{})
+	h.now = h.now.Add(5 * time.Second)
+	h.runTick()
+	require.Zero(t, h.GetWait())
+	h.executeBlock(items...)
+	for range 20 {
+		h.executeBlock()
+	}
+	h.runTick()
+	require.Zero(t, h.GetWait())
+}
+
+func TestNewLeaderGetsTheRelaysButNotTheWaits(t *testing.T) {
+	h := newHarness(t)
+	items := h.declareLate(spec{})
+	h.addEmptyBlocks(10)
+	h.leader, h.sent = 5, nil
+	h.ObserveLeaderChange()
+	require.Zero(t, h.GetWait())
+	h.runTick()
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 5, items}}, h.sent)
+	h.addEmptyBlocks(relayLeadBlocks)
+	require.Equal(t, relayLeadTime+blockInterval, h.GetWait())
+}
+
+func TestRelayIsRepeatedWhileTheLeaderIsExcused(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	h.addFullBlocks(int(2*relayRepeatInterval/blockInterval), ordinaryTip)
+	require.Len(t, h.listSent(mempool.KindRelayed), 3)
+}
+
+func TestWaitIsAdoptedOnlyFromMoreThanTheFaultyValidators(t *testing.T) {
+	h := newHarness(t)
+	sendReport := func(from int, leader uint16) {
+		report := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, leader), uint64(time.Hour))
+		require.NoError(t, h.ReceiveMessage(quorum.ValidatorIndex(from), mempool.KindWaitReport, [][]byte{report}))
+		h.runTick()
+	}
+	set := h.config.Network.ValidatorSet
+	require.Greater(t, CountRequiredReports(set), set.WeakQuorum())
+	for index := range CountRequiredReports(set) {
+		sendReport(2+index, 7)
+		require.Zero(t, h.GetWait())
+		sendReport(2+index, 0)
+	}
+	require.Equal(t, time.Hour, h.GetWait())
+	require.ErrorIs(t, h.ReceiveMessage(origin, mempool.KindWaitReport, [][]byte{{1}}), errkind.ErrInvalid)
+}
+
+func TestUnpaidTransactionsExhaustOnlyTheBudgetOfTheirOrigin(t *testing.T) {
+	h := newHarness(t)
+	limit := computeLateLimit(validatorCount)
+	for range 2 * limit {
+		_ = h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Nonce: 1})})
+	}
+	require.Equal(t, maxLateMessageRate, h.recoveryCount)
+	h.now = h.now.Add(time.Second)
+	var items [][]byte
+	for range 2 * limit {
+		items = append(items, h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Nonce: 1}))
+	}
+	require.ErrorIs(t, h.ReceiveMessage(origin+1, mempool.KindLate, items), errLateRateExceeded)
+	require.Less(t, h.recoveryCount, limit*11/10)
+	h.declareLate(spec{})
+	h.addEmptyBlocks(10)
+	require.Greater(t, h.GetWait(), leadership.InclusionDeadline)
+}
+
+func TestExecutionRefundsARelayAndAConflictCostsMore(t *testing.T) {
+	h := newHarness(t)
+	budget := h.origins[origin].budget
+	budget.SetLimitAt(h.now, 1e-9)
+	h.addBlock(h.declareLate(spec{})...)
+	require.InDelta(t, budget.Burst(), budget.TokensAt(h.now), 0.1)
+	h.declareLate(spec{Nonce: 1})
+	h.addBlock(h.ledger.NewTransaction(spec{Nonce: 1}))
+	require.InDelta(t, budget.Burst()-1-conflictPenalty, budget.TokensAt(h.now), 0.1)
+}
+
+func TestEntryNodeDeclaresASubmissionLateAndThenSendsItToAll(t *testing.T) {
+	h := newHarness(t)
+	raw := h.submitTransaction()
+	h.addEmptyBlocks(4)
+	require.Empty(t, h.sent)
+	h.addEmptyBlocks(1)
+	require.Len(t, h.listSent(mempool.KindLate), witnessCount)
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, [][]byte{raw}}}, h.listSent(mempool.KindRelayed))
+	h.sent = nil
+	h.addEmptyBlocks(4)
+	require.Len(t, h.listSent(mempool.KindLate), validatorCount-2)
+}
+
+func TestOverloadSendsNothingToWitnesses(t *testing.T) {
+	h := newHarness(t)
+	h.submitTransaction()
+	h.addFullBlocks(50, ordinaryTip, 0)
+	require.Empty(t, h.sent)
+}
+
+// The reference sums the work of a block for each tip.
+func TestOrderCounterMatchesASum(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 20 {
+		h := newHarness(t)
+		h.addFullBlocks(1, 0)
+		tips := make([]int64, 1+random.IntN(8))
+		for index := range tips {
+			tips[index] = random.Int64N(4)
+		}
+		h.addFullBlocks(1, tips...)
+		for tip := range int64(5) {
+			var expected time.Duration
+			for _, paid := range tips {
+				if paid < tip {
+					expected += 2 * blockInterval / time.Duration(len(tips))
+				}
+			}
+			actual := counters{order: time.Second}
+			actual.addBlock(h.recentBlocks[len(h.recentBlocks)-1], tip)
+			require.InDelta(t, time.Second+expected-blockInterval, actual.order, float64(time.Millisecond), "tip %d, block %v", tip, tips)
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package inclusion
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const (
+	// relayLeadBlocks is the distance from the highest block that a witness knew at its relay to the first one that counts.
+	relayLeadBlocks = 3
+	// relayLeadTime is what those blocks add to a wait that is not zero, so that it compares with the wait of a pin.
+	relayLeadTime = 300 * time.Millisecond
+	// witnessedLifetime runs from the last late batch with a transaction. One with a wait does not expire.
+	witnessedLifetime = 10 * time.Second
+	// conflictPenalty times its weight is charged to the origin of a transaction whose nonce another one uses.
+	conflictPenalty = 16
+
+	neverValid = protocol.Height(math.MaxUint64)
+)
+
+// witnessedTransaction is a late transaction whose nonce is unused.
+type witnessedTransaction struct {
+	*execution.Transaction
+	counters
+	cost uint256.Int
+	// budget is that of the origin, and has paid for the relay.
+	budget                *rate.Limiter
+	declaredAt, relayedAt time.Time
+	// firstHeight is that of the first block that counts, or 0 before the relay to the current leader.
+	firstHeight protocol.Height
+	// The transaction and its predecessors have been valid since the block at validHeight. tip is the lowest of theirs.
+	validHeight protocol.Height
+	tip         int64
+}
+
+// witnessedSender has one transaction for each nonce, in ascending order.
+type witnessedSender struct {
+	address common.Address
+	mempool.SenderState
+	// SenderState was read at readHeight, and Nonce follows the later blocks. isStale asks for another read.
+	readHeight   protocol.Height
+	isStale      bool
+	transactions []*witnessedTransaction
+}
+
+func (s *witnessedSender) findNonce(nonce uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.transactions, nonce, func(t *witnessedTransaction, nonce uint64) int { return cmp.Compare(t.Nonce(), nonce) })
+}
+
+// restartWaits makes the transactions from index on wait for another relay.
+func (s *witnessedSender) restartWaits(index int) {
+	for _, t := range s.transactions[index:] {
+		t.counters, t.firstHeight = counters{}, 0
+	}
+}
+
+// updateValidity decides which transactions a block with baseFee could execute in order, on the state after height.
+func (s *witnessedSender) updateValidity(height protocol.Height, baseFee *big.Int, isRestricted bool) {
+	balance, tip, byteCount, isValid := s.Balance, int64(math.MaxInt64), 0, true
+	for index, t := range s.transactions {
+		if isValid {
+			tip, byteCount = min(tip, mempool.GetEffectiveTip(t.Transaction.Transaction, baseFee)), byteCount+mempool.CountChargedBytes(t.Transaction)
+			_, lacksFunds := balance.SubOverflow(&balance, &t.cost)
+			isValid = t.Nonce() == s.Nonce+uint64(index) && tip >= 0 && !lacksFunds && (!isRestricted || !s.IsDelegated || byteCount <= mempool.RestrictedSenderBytes)
+		}
+		if isValid {
+			t.validHeight, t.tip = min(t.validHeight, height), tip
+		} else {
+			t.validHeight, t.counters = neverValid, counters{}
+		}
+	}
+}
+
+// witnessedSet holds the transactions that this validator witnesses. The zero value is empty.
+type witnessedSet struct {
+	// senders is in order of arrival, so that no result depends on the order of a map.
+	senders   []*witnessedSender
+	byAddress map[common.Address]*witnessedSender
+	// byEncoding saves the sender recovery of a transaction that is declared late again.
+	byEncoding map[string]*witnessedTransaction
+}
+
+// addTransaction charges budget, and ignores transaction if that is exhausted. Of two with one nonce it keeps the higher fee cap.
+func (w *witnessedSet) addTransaction(transaction *execution.Transaction, budget *rate.Limiter, now time.Time) {
+	if w.renewTransaction(transaction.Raw, now) || !budget.AllowN(now, mempool.ComputeWeight(transaction.Raw)) {
+		return
+	}
+	if w.byAddress == nil {
+		w.byAddress, w.byEncoding = make(map[common.Address]*witnessedSender), make(map[string]*witnessedTransaction)
+	}
+	sender := w.byAddress[transaction.Sender]
+	if sender == nil {
+		sender = &witnessedSender{address: transaction.Sender, isStale: true}
+		w.byAddress[sender.address], w.senders = sender, append(w.senders, sender)
+	}
+	added := &witnessedTransaction{Transaction: transaction, budget: budget, declaredAt: now, validHeight: neverValid}
+	if added.cost.SetFromBig(transaction.Cost()) {
+		added.cost.SetAllOne()
+	}
+	switch index, isFound := sender.findNonce(transaction.Nonce()); {
+	case transaction.Nonce() < sender.Nonce:
+		added.refundRelay(now)
+		return
+	case !isFound:
+		sender.transactions = slices.Insert(sender.transactions, index, added)
+		sender.restartWaits(index)
+	case transaction.GasFeeCapCmp(sender.transactions[index].Transaction.Transaction) > 0:
+		delete(w.byEncoding, string(sender.transactions[index].Raw))
+		sender.transactions[index] = added
+		sender.restartWaits(index)
+	default:
+		return
+	}
+	w.byEncoding[string(transaction.Raw)] = added
+}
+
+// renewTransaction reports whether raw is witnessed, and restarts its lifetime.
+func (w *witnessedSet) renewTransaction(raw []byte, now time.Time) bool {
+	known := w.byEncoding[string(raw)]
+	if known != nil {
+		known.declaredAt = now
+	}
+	return known != nil
+}
+
+func (t *witnessedTransaction) refundRelay(now time.Time) {
+	t.budget.ReserveN(now, -mempool.ComputeWeight(t.Raw)) // A negative reservation adds tokens.
+}
+
+// addBlock advances the waits over block, and ends those whose nonce it uses. isRestricted is Pool.IsRestricted for its parent.
+func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRestricted bool, now time.Time) {
+	if len(w.senders) == 0 {
+		return
+	}
+	height, baseFee := block.Height(), block.BaseFee()
+	for _, sender := range w.senders {
+		sender.updateValidity(height-1, baseFee, isRestricted)
+		for _, t := range sender.transactions {
+			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= t.validHeight {
+				t.addBlock(facts, t.tip)
+			}
+		}
+	}
+	for index, executed := range block.Transactions() {
+		if sender := w.byAddress[block.Senders[index]]; sender != nil {
+			if position, isFound := sender.findNonce(executed.Nonce()); isFound && sender.transactions[position].Hash() != executed.Hash() {
+				conflicting := sender.transactions[position]
+				penalty := (1 + conflictPenalty) * mempool.ComputeWeight(conflicting.Raw)
+				conflicting.budget.ReserveN(now, min(penalty, int(conflicting.budget.TokensAt(now))))
+			}
+			sender.Nonce, sender.isStale = executed.Nonce()+1, true
+			w.removeUsedNonces(sender, now)
+		}
+	}
+}
+
+// removeUsedNonces refunds their relays, because somebody has paid for those nonces.
+func (w *witnessedSet) removeUsedNonces(sender *witnessedSender, now time.Time) {
+	usedCount, _ := sender.findNonce(sender.Nonce)
+	for _, t := range sender.transactions[:usedCount] {
+		t.refundRelay(now)
+		delete(w.byEncoding, string(t.Raw))
+	}
+	sender.transactions = sender.transactions[usedCount:]
+}
+
+// removeExpired also removes the senders without transactions.
+func (w *witnessedSet) removeExpired(now time.Time) {
+	w.senders = slices.DeleteFunc(w.senders, func(sender *witnessedSender) bool {
+		sender.transactions = slices.DeleteFunc(sender.transactions, func(t *witnessedTransaction) bool {
+			isExpired := now.Sub(t.declaredAt) >= witnessedLifetime && t.getWait() == 0
+			if isExpired {
+				delete(w.byEncoding, string(t.Raw))
+			}
+			return isExpired
+		})
+		if len(sender.transactions) == 0 {
+			delete(w.byAddress, sender.address)
+		}
+		return len(sender.transactions) == 0
+	})
+}
+
+func (w *witnessedSet) getLongestWait() (longest time.Duration) {
+	for _, sender := range w.senders {
+		longest = max(longest, sender.getLongestWait())
+	}
+	if longest == 0 {
+		return 0
+	}
+	return relayLeadTime + longest
+}
+
+func (s *witnessedSender) getLongestWait() (longest time.Duration) {
+	for _, t := range s.transactions {
+		longest = max(longest, t.getWait())
+	}
+	return longest
+}
