@@ -80,7 +80,7 @@ func (p *Pool) admitLocal(candidate *Entry, sender SenderState) (*Submission, er
 	}
 	e.expiresAt = now.Add(submissionLifetime)
 	if e.submission == nil {
-		e.submission, e.agedFrom = newSubmission(e.Hash()), p.congestion.fullTime
+		e.submission = newSubmission(e.Hash())
 		e.submission.admittedAt = now
 		p.unforwarded = append(p.unforwarded, e)
 		if len(p.unforwarded) == 1 {

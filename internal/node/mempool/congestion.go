@@ -42,23 +42,23 @@ type recentBlock struct {
 
 // congestion is what the executed blocks and the ages of the submissions say about the load.
 type congestion struct {
-	// fullTime sums the durations of all full blocks.
-	fullTime time.Duration
+	// unappliedTime sums the durations of the full blocks that the ages do not count yet.
+	unappliedTime time.Duration
 	// blocks covers congestionMemory, in order of height.
 	blocks []recentBlock
 	// refusedTips has the highest refused tip, or nil: at index 0 for a transaction that fits the first round of the
 	// turn list, and at index 1 for a costlier one. A submission in a later round does not precede the former.
 	refusedTips     [2]*int64
 	isSenderRefused map[common.Address]bool
-	// competingTip is nil until it is computed for the current blocks.
-	competingTip *big.Int
+	// medianTip is nil until it is computed for the current blocks.
+	medianTip *int64
 }
 
 func (c *congestion) addBlock(block recentBlock) {
 	if block.isFull {
-		c.fullTime += block.duration
+		c.unappliedTime += block.duration
 	}
-	c.blocks, c.competingTip = append(c.blocks, block), nil
+	c.blocks, c.medianTip = append(c.blocks, block), nil
 	for c.sumDurations()-c.blocks[0].duration >= congestionMemory {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
@@ -77,42 +77,57 @@ func (c *congestion) hasFullBlock() bool {
 
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
-	c := &p.congestion
-	c.refusedTips, c.isSenderRefused = [2]*int64{}, nil
-	if !c.hasFullBlock() {
+	c, elapsed := &p.congestion, p.congestion.unappliedTime
+	c.refusedTips, c.isSenderRefused, c.unappliedTime = [2]*int64{}, nil, 0
+	if !c.hasFullBlock() || p.local.count == 0 {
 		return
 	}
 	c.isSenderRefused = make(map[common.Address]bool)
 	for _, a := range p.table.accounts {
 		if a.hasSubmission() {
-			p.ageSubmissions(a)
+			chain := a.startChain(p.findUnorderedNonce(a), p.head.Load())
+			p.ageFirstEntry(a, &chain, elapsed)
+			p.ageSubmissions(a, &chain, elapsed)
 		}
 	}
 }
 
-func (p *Pool) ageSubmissions(a *account) {
-	c := &p.congestion
-	chain := a.startChain(p.findUnorderedNonce(a), p.head.Load())
-	if first := chain.entry; first != nil && first.submission != nil && !chain.isRestricted && c.fullTime-max(first.agedFrom, a.progressedFrom) >= maxQueueAge {
-		cost := p.estimator.getUsage(a.address) + p.capacity.ComputeCost(p.estimateEntry(first).Work.Work)
-		for index := getRefusalIndex(cost); index < len(c.refusedTips); index++ {
-			if c.refusedTips[index] == nil || *c.refusedTips[index] < chain.tip {
-				c.refusedTips[index] = new(chain.tip)
+// ageFirstEntry counts only blocks whose work mostly outbids the first entry of chain. Other full blocks end the leader's term,
+// so they show no overload.
+func (p *Pool) ageFirstEntry(a *account, chain *nonceChain, elapsed time.Duration) {
+	c, first := &p.congestion, chain.entry
+	if first == nil || first.submission == nil || chain.isRestricted {
+		return
+	}
+	if chain.tip <= c.getMedianTip() {
+		first.firstAge += elapsed
+	}
+	if first.firstAge < maxQueueAge {
+		return
+	}
+	cost := p.estimator.getUsage(a.address) + p.estimateCost(first)
+	for index := getRefusalIndex(cost); index < len(c.refusedTips); index++ {
+		if c.refusedTips[index] == nil || *c.refusedTips[index] < chain.tip {
+			c.refusedTips[index] = new(chain.tip)
+		}
+	}
+}
+
+// ageSubmissions refuses a sender only while a block interval of its work waits. So the queue of a bot never runs empty,
+// and a light sender is not refused for the delay that others cause.
+func (p *Pool) ageSubmissions(a *account, chain *nonceChain, elapsed time.Duration) {
+	var oldestAge, waitingCost time.Duration
+	for ; chain.entry != nil && !chain.isRestricted; chain.advance() {
+		if e := chain.entry; e.submission != nil {
+			e.age += elapsed
+			oldestAge = max(oldestAge, e.age)
+			if waitingCost < p.capacity.BlockInterval {
+				waitingCost += p.estimateCost(e)
 			}
 		}
 	}
-	blocked := chain.following
-	for ; chain.entry != nil && !chain.isRestricted; chain.advance() {
-		if chain.entry.submission != nil && c.fullTime-chain.entry.agedFrom >= maxSenderAge {
-			c.isSenderRefused[a.address] = true
-		}
-		blocked = chain.following
-	}
-	if chain.entry != nil {
-		chain.entry.agedFrom = c.fullTime
-	}
-	for _, e := range blocked {
-		e.agedFrom = c.fullTime
+	if oldestAge >= maxSenderAge && waitingCost >= p.capacity.BlockInterval {
+		p.congestion.isSenderRefused[a.address] = true
 	}
 }
 
@@ -138,7 +153,7 @@ func (p *Pool) checkSenderCongestion(candidate *Entry) error {
 
 // GetCompetingTip returns nil while blocks have room. Otherwise it returns the lowest tip of the better-paying half of
 // the work in the recent full blocks, which is the half that goes by tip. The result is at most the base fee, so
-// that bots which bid a multiple of it cannot raise it without bound. The caller must not modify it.
+// that bots which bid a multiple of it cannot raise it without bound.
 func (p *Pool) GetCompetingTip() *big.Int {
 	head, err := p.syncHead()
 	if err != nil {
@@ -146,16 +161,22 @@ func (p *Pool) GetCompetingTip() *big.Int {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	c := &p.congestion
-	if c.competingTip != nil || !c.hasFullBlock() {
-		return c.competingTip
+	if !p.congestion.hasFullBlock() {
+		return nil
 	}
-	var payments []payment
-	for _, block := range c.blocks {
-		payments = append(payments, block.payments...)
+	return big.NewInt(min(p.congestion.getMedianTip(), head.nextBaseFee))
+}
+
+// getMedianTip covers the recent full blocks.
+func (c *congestion) getMedianTip() int64 {
+	if c.medianTip == nil {
+		var payments []payment
+		for _, block := range c.blocks {
+			payments = append(payments, block.payments...)
+		}
+		c.medianTip = new(findMedianTip(payments))
 	}
-	c.competingTip = big.NewInt(min(findMedianTip(payments), head.nextBaseFee))
-	return c.competingTip
+	return *c.medianTip
 }
 
 // findMedianTip weights payments by cost, and reorders them.

@@ -98,6 +98,10 @@ func (p *Pool) estimateEntry(e *Entry) protocol.Entry {
 	return p.estimator.estimateUse(e.Sender, &e.offer)
 }
 
+func (p *Pool) estimateCost(e *Entry) time.Duration {
+	return p.capacity.ComputeCost(p.estimateEntry(e).Work.Work)
+}
+
 // addTransaction takes an executed transaction. usage is its cost if its block is full, and otherwise 0.
 func (e *estimator) addTransaction(sender common.Address, o *offer, work protocol.TransactionWork, gasUsed uint64, usage time.Duration) {
 	sample := average{TransactionWork: work, gasUsed: int64(gasUsed)}

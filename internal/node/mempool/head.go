@@ -135,7 +135,7 @@ func (p *Pool) applyBlock(block *execution.Block) {
 			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1)
-		a.advancedAt, a.progressedFrom = now, p.congestion.fullTime
+		a.advancedAt = now
 		if len(a.entries) > 0 {
 			deductCost(&a.Balance, uint256.MustFromBig(transaction.Cost()))
 		}

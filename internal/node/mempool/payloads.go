@@ -48,6 +48,20 @@ func (p *Pool) markOrdered(payload *protocol.SealedPayload) {
 	}
 }
 
+// IsBehind reports whether the payloads between the head and networkHeight may hold more than a window of work.
+// It counts a block interval for each one, unless it knows that one to be empty.
+func (p *Pool) IsBehind(networkHeight protocol.Height) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maxHeight := p.payloads.executedHeight + p.capacity.CountWindowBlocks()
+	for _, payload := range p.payloads.finalized {
+		if len(payload.Transactions) == 0 && payload.Height <= networkHeight {
+			maxHeight++
+		}
+	}
+	return networkHeight > maxHeight
+}
+
 // DiscardProposals follows a change of leader, which may abandon the unfinalized proposals. Their transactions wait again.
 func (p *Pool) DiscardProposals() {
 	p.mutex.Lock()

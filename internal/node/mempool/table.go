@@ -41,8 +41,8 @@ type Entry struct {
 
 	// submission is nil unless this node is the entry node.
 	submission *Submission
-	// agedFrom is congestion.fullTime when the submission was admitted, or was last seen not to be executable.
-	agedFrom time.Duration
+	// age sums the full blocks in which the submission was executable, and firstAge those in which it also had no waiting predecessor.
+	age, firstAge time.Duration
 }
 
 // account exists while its sender has an entry.
@@ -58,8 +58,6 @@ type account struct {
 	entries []*Entry
 	// advancedAt is the time of the first entry, or of the last executed transaction.
 	advancedAt time.Time
-	// progressedFrom is congestion.fullTime at the last executed transaction.
-	progressedFrom time.Duration
 	// index is the account's index in table.accounts.
 	index int
 }

@@ -114,7 +114,7 @@ func (p *LeaderPool) Tick() (deadline time.Time, err error) {
 
 func (p *LeaderPool) updateLag() {
 	now := p.config.Now()
-	if p.config.GetNetworkHeight() <= p.environment.Chain.Head().Load().Height()+p.GetCapacity().CountWindowBlocks() {
+	if !p.IsBehind(p.config.GetNetworkHeight()) {
 		p.currentAt = now
 	}
 	p.isLagging.Store(now.Sub(p.currentAt) >= maxLagDuration)
