@@ -133,7 +133,7 @@ func (p *Pool) applyBlock(block *execution.Block) {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 			}
-			t.removeEntry(executed, nil)
+			t.removeExecuted(executed)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1)
 		a.advancedAt = now

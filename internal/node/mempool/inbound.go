@@ -20,7 +20,7 @@ type Received struct {
 	IsRelayed bool
 }
 
-// RenewPooled renews those of encodings that are pooled, which need no validation, and returns the indexes of the others.
+// RenewPooled renews those of encodings that are pooled, and returns the indexes of those that need validation.
 func (p *Pool) RenewPooled(encodings [][]byte, isRelayed bool) (missing []int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -28,7 +28,9 @@ func (p *Pool) RenewPooled(encodings [][]byte, isRelayed bool) (missing []int) {
 	for index, raw := range encodings {
 		e := p.table.findEncoding(raw)
 		if e == nil {
-			missing = append(missing, index)
+			if !p.table.isRecentlyExecuted(raw) {
+				missing = append(missing, index)
+			}
 			continue
 		}
 		if isRelayed && !now.Before(e.lateUntil) { // The witness may have seen a transfer that funds the sender.

@@ -51,6 +51,7 @@ func (p *Pool) takeStaleSenders() (senders []common.Address) {
 // sweepAccounts marks an account with a blocked entry as stale, because blocks show neither a new balance nor a nonce that an authorization has used.
 func (p *Pool) sweepAccounts(now time.Time) {
 	p.discardEvictionRanks()
+	p.table.wasExecuted = [2]map[uint64]bool{make(map[uint64]bool), p.table.wasExecuted[0]}
 	head := p.head.Load()
 	for _, e := range slices.Collect(p.table.iterateEntries()) {
 		// Execution is about to decide the outcome of an ordered entry.

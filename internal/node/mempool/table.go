@@ -86,6 +86,9 @@ type table struct {
 	accountByAddress   map[common.Address]*account
 	accounts           []*account
 	lastSequence       uint64
+	// wasExecuted has the fingerprints of the entries that were executed since the last sweep, and then of those before it.
+	// Slower peers still send these.
+	wasExecuted [2]map[uint64]bool
 	// stale has the accounts whose state the next tick reads again.
 	stale []*account
 }
@@ -94,6 +97,7 @@ func newTable() *table {
 	return &table{
 		entryByHash:        make(map[common.Hash]*Entry),
 		entryByFingerprint: make(map[uint64]*Entry),
+		wasExecuted:        [2]map[uint64]bool{make(map[uint64]bool)},
 		seed:               maphash.MakeSeed(),
 		accountByAddress:   make(map[common.Address]*account),
 	}
@@ -102,6 +106,16 @@ func newTable() *table {
 // findEncoding returns nil unless raw is pooled.
 func (t *table) findEncoding(raw []byte) *Entry {
 	return t.entryByFingerprint[maphash.Bytes(t.seed, raw)]
+}
+
+func (t *table) isRecentlyExecuted(raw []byte) bool {
+	fingerprint := maphash.Bytes(t.seed, raw)
+	return t.wasExecuted[0][fingerprint] || t.wasExecuted[1][fingerprint]
+}
+
+func (t *table) removeExecuted(e *Entry) {
+	t.wasExecuted[0][maphash.Bytes(t.seed, e.Raw)] = true
+	t.removeEntry(e, nil)
 }
 
 // listVariants returns the entries of sender with nonce. A change of the table invalidates the result.

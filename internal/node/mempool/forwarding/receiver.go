@@ -164,11 +164,23 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	return batch, r.queuedWeight > r.pendingJobCount*batchWeight
 }
 
-// removePooled drops the items that have entered the pool while they were queued, as most relays of one transaction have.
-func (r *Receiver) removePooled(batch []item) []item {
-	return slices.DeleteFunc(batch, func(next item) bool {
-		return len(r.pool.RenewPooled([][]byte{next.raw}, next.queue.kind == mempool.KindRelayed)) == 0
-	})
+// removeKnown drops the items that have entered the pool while they were queued, and returns the repetitions within
+// batch separately. Several witnesses relay each late transaction at about the same time.
+func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
+	isSeen := make(map[string]bool, len(batch))
+	for _, next := range batch {
+		switch {
+		case isSeen[string(next.raw)]:
+			repeated = append(repeated, next)
+		case !r.renewItem(next):
+			unique, isSeen[string(next.raw)] = append(unique, next), true
+		}
+	}
+	return unique, repeated
+}
+
+func (r *Receiver) renewItem(next item) (isKnown bool) {
+	return len(r.pool.RenewPooled([][]byte{next.raw}, next.queue.kind == mempool.KindRelayed)) == 0
 }
 
 func (r *Receiver) validateBatch() {
@@ -176,7 +188,7 @@ func (r *Receiver) validateBatch() {
 	if needsTick {
 		r.environment.RequestTick()
 	}
-	batch = r.removePooled(batch)
+	batch, repeated := r.removeKnown(batch)
 	// Environment.DecodeReceived takes hints for the first encodings.
 	slices.SortStableFunc(batch, func(a, b item) int { return len(b.hint) - len(a.hint) })
 	var encodings [][]byte
@@ -200,6 +212,9 @@ func (r *Receiver) validateBatch() {
 	}
 	if err := r.pool.AdmitReceived(valid); err != nil {
 		r.config.Logger.Debug("dropped peers' transactions", "count", len(valid), "error", err)
+	}
+	for _, next := range repeated {
+		r.renewItem(next)
 	}
 }
 
