@@ -13,7 +13,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
