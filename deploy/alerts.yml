@@ -166,3 +166,12 @@ groups:
         annotations:
           summary: The p99 time from submission to receipt is {{ $value | humanizeDuration }}.
           runbook: docs/operations.md#slow-receipts
+
+      # Under light load the fixed cost of each block dominates, so the work must be a tenth of the rates.
+      - alert: PinchainSlowerThanNetwork
+        expr: rate(pinchain_execution_seconds_total[5m]) / (rate(pinchain_executed_work_seconds_total[5m]) > 0.1) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The node takes {{ $value | printf "%.1f" }} times as long to execute blocks as the work rates of its network assume.'
+          runbook: docs/operations.md#slow-execution

@@ -24,6 +24,21 @@ tests:
     promql_expr_test:
       - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
 
+  - name: a node that executes more slowly than the work rates fires, unless it is almost idle
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_execution_seconds_total{instance="slow"}', values: 0+30x20 }
+      - { series: 'pinchain_executed_work_seconds_total{instance="slow"}', values: 0+20x20 }
+      - { series: 'pinchain_execution_seconds_total{instance="fast"}', values: 0+30x20 }
+      - { series: 'pinchain_executed_work_seconds_total{instance="fast"}', values: 0+40x20 }
+      - { series: 'pinchain_execution_seconds_total{instance="idle"}', values: 0+2x20 }
+      - { series: 'pinchain_executed_work_seconds_total{instance="idle"}', values: 0+1x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="PinchainSlowerThanNetwork",instance="slow"}', value: 1 }
+
   - name: a network that has not activated its program's rules fires
     interval: 1m
     input_series:

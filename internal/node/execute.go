@@ -30,7 +30,7 @@ func (v *validator) executePayloads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		v.metrics.ObserveExecuted(block)
+		v.metrics.ObserveExecuted(v.network.Epochs.GetByHeight(block.Height()).GetCapacity(0), block)
 		v.observer.SetExecutedPin(v.chain.DurablePin())
 	}
 	return nil

@@ -52,18 +52,6 @@ func (t Timestamp) CountMillisecondsSince(earlier Timestamp) int64 {
 	return int64(min(t-min(t, earlier), maxElapsedMilliseconds))
 }
 
-// AccrueBudget returns the budget of a block whose parent left remaining, elapsedMilliseconds before it.
-func (r *Rules) AccrueBudget(remaining Work, elapsedMilliseconds int64) Work {
-	budget, limit := remaining.Add(r.WorkPerMillisecond.Scale(elapsedMilliseconds)), r.MaxBudget
-	return Work{min(budget.Total, limit.Total), min(budget.Serial, limit.Serial), min(budget.Bytes, limit.Bytes)}
-}
-
-// ComputeAccrualMicroseconds returns the chain time in which every component of work accrues.
-func (r *Rules) ComputeAccrualMicroseconds(work Work) int64 {
-	scaled, rate := work.Scale(1000), r.WorkPerMillisecond
-	return max(scaled.Total/rate.Total, scaled.Serial/rate.Serial, scaled.Bytes/rate.Bytes)
-}
-
 // TransactionWork is the work of one payload entry.
 type TransactionWork struct {
 	// Work.Serial excludes Parallel.

@@ -60,7 +60,7 @@ func (s *Simulation) observeExecutedHeight(height protocol.Height) {
 }
 
 func (r *scenarioRun) computeAccrualTime(work protocol.Work) time.Duration {
-	return time.Duration(r.ledger.Rules.ComputeAccrualMicroseconds(work)) * time.Microsecond
+	return r.network.GetCapacity(r.config.BlockInterval).ComputeCost(work)
 }
 
 func (r *scenarioRun) isSlow(h *host) bool {

@@ -228,7 +228,7 @@ func (c Scenario) ComputeCapacity() float64 {
 
 // GetBudgetRate returns the transactions of MissionWork that the work budget admits in a second.
 func GetBudgetRate() float64 {
-	return 1e6 / float64(protocol.GetCurrentRules().ComputeAccrualMicroseconds(MissionWork))
+	return 1 / protocol.NewCapacity(protocol.GetCurrentRules(), protocol.BlockLimits{}, 0).ComputeCost(MissionWork).Seconds()
 }
 
 // computeCapacity returns the share of GetBudgetRate that m sustains as the leader in an overload of 2x, at most 1.

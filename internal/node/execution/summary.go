@@ -21,8 +21,6 @@ type BlockSummary struct {
 	Duration time.Duration
 	// Entries has the paid entries in the order of execution. It is nil for a block that was read from disk.
 	Entries []ExecutedEntry
-	// LowestTip is the lowest tip among the Entries of the tip list, or zero if there is none.
-	LowestTip int64
 }
 
 // ExecutedEntry is a paid entry of a block.
@@ -47,15 +45,11 @@ func SummarizeBlock(capacity *protocol.Capacity, block *Block) *BlockSummary {
 		return summary
 	}
 	summary.Entries = make([]ExecutedEntry, len(block.Charges))
-	transactions, hasTipEntry := block.Transactions(), false
+	transactions := block.Transactions()
 	for position, charge := range block.Charges {
 		index := len(transactions) - len(block.Charges) + position // A system transaction comes first.
 		tip, _ := transactions[index].EffectiveGasTip(baseFee)     // The fee cap of an executed transaction covers the base fee.
-		entry := ExecutedEntry{Charge: charge, Index: index, Sender: block.Senders[index], Nonce: transactions[index].Nonce(), Tip: limitToInt64(tip)}
-		if charge.List == protocol.TipList && (!hasTipEntry || entry.Tip < summary.LowestTip) {
-			summary.LowestTip, hasTipEntry = entry.Tip, true
-		}
-		summary.Entries[position] = entry
+		summary.Entries[position] = ExecutedEntry{Charge: charge, Index: index, Sender: block.Senders[index], Nonce: transactions[index].Nonce(), Tip: limitToInt64(tip)}
 	}
 	return summary
 }

@@ -85,7 +85,6 @@ func TestExecutionAlternatesBetweenTheListsAndStoresThatOrder(t *testing.T) {
 	require.ElementsMatch(t, []int64{9, 9, 5, 5, 1, 1, 1}, tips[:7], "equal transfers take turns")
 	require.Equal(t, []int64{9, 1}, tips[:2])
 	require.Greater(t, len(tips), 12, "the tip list takes what the turn list leaves")
-	require.EqualValues(t, 5, summary.LowestTip)
 	require.Equal(t, 50*time.Millisecond, summary.Duration)
 
 	h.Reopen()

@@ -104,8 +104,13 @@ func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 		finalized.Store(&protocol.SealedPayload{Payload: protocol.Payload{PayloadHeader: header}})
 		time.Sleep(3 * time.Second)
 		recorder.ObserveVerified(header) // The height is already finalized.
-		block := types.NewBlockWithHeader(&types.Header{GasUsed: 7})
-		recorder.ObserveExecuted(&execution.Block{Block: block, Payload: header, Receipts: make(types.Receipts, 2), Skipped: make([]execution.SkippedTransaction, 3), QueryCount: 5, BatchVerifiedCount: 1})
+		capacity := protocol.NewCapacity(protocol.GetCurrentRules(), protocol.BlockLimits{}, 0)
+		report := protocol.WorkReport{Paid: capacity.ComputeWork(250 * time.Millisecond), ElapsedMilliseconds: 100, IsFull: true}
+		header.RulesVersion = capacity.Rules.Version
+		recorder.ObserveExecuted(capacity, &execution.Block{
+			Block: types.NewBlockWithHeader(&types.Header{GasUsed: 7, RequestsHash: new(report.Encode())}), Payload: header, ExecutionTime: 2 * time.Second,
+			Receipts: make(types.Receipts, 2), Skipped: make([]execution.SkippedTransaction, 3), QueryCount: 5, BatchVerifiedCount: 1,
+		})
 		time.Sleep(4 * time.Second)
 		certified.Store(protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: 3}})
 		synctest.Wait()
@@ -114,7 +119,8 @@ func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 			`block_stage_seconds_sum{stage="verified"} 1`, `block_stage_seconds_sum{stage="finalized"} 2`,
 			`block_stage_seconds_sum{stage="executed"} 3`, `block_stage_seconds_sum{stage="certified"} 4`,
 			`block_stage_seconds_count{stage="certified"} 1`, "executed_transactions_total 2", "skipped_transactions_total 3",
-			"executed_queries_total 5", "executed_gas_total 7", "batch_verified_signatures_total 1")
+			"executed_queries_total 5", "executed_gas_total 7", "batch_verified_signatures_total 1",
+			"execution_seconds_total 2", "executed_work_seconds_total 0.25", "full_blocks_total 1")
 	})
 }
 

@@ -62,6 +62,7 @@ type Recorder struct {
 	receiptLatency                                                        prometheus.Histogram
 	stageDurations                                                        [stageCount]prometheus.Histogram
 	failedSubmissions, transactions, skipped, batchVerified, queries, gas prometheus.Counter
+	executionSeconds, workSeconds, fullBlocks                             prometheus.Counter
 	// receiptStages is indexed by the bucket of the whole latency.
 	receiptStages []receiptStageCounters
 	termEnds      *prometheus.CounterVec
@@ -91,6 +92,9 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		batchVerified:     newCounter("batch_verified_signatures_total", "Signatures of executed blocks that the leader's hints let this process verify in batches."),
 		queries:           newCounter("executed_queries_total", "External queries in the blocks that this process executed."),
 		gas:               newCounter("executed_gas_total", "Gas used by the blocks that this process executed."),
+		executionSeconds:  newCounter("execution_seconds_total", "Time that this process took to execute its blocks."),
+		workSeconds:       newCounter("executed_work_seconds_total", "Time in which the paid work of those blocks accrues at the network's rates."),
+		fullBlocks:        newCounter("full_blocks_total", "Full blocks that this process executed."),
 		receiptStages:     newReceiptStages(factory),
 		termEnds:          newTermEnds(factory),
 	}
@@ -115,8 +119,14 @@ func (r *Recorder) ObserveVerified(proposal protocol.PayloadHeader) {
 	r.stageDurations[stageVerified].Observe(max(now.Sub(block.proposalTime), 0).Seconds())
 }
 
-// ObserveExecuted records a finalized block that execution has committed.
-func (r *Recorder) ObserveExecuted(block *execution.Block) {
+// ObserveExecuted records a finalized block that execution has committed. capacity is that of its epoch.
+func (r *Recorder) ObserveExecuted(capacity *protocol.Capacity, block *execution.Block) {
+	usage := block.GetUsage()
+	r.executionSeconds.Add(block.ExecutionTime.Seconds())
+	r.workSeconds.Add(capacity.ComputeCost(usage.Paid).Seconds())
+	if capacity.IsFull(usage) {
+		r.fullBlocks.Inc()
+	}
 	r.transactions.Add(float64(len(block.Receipts)))
 	r.skipped.Add(float64(len(block.Skipped)))
 	r.batchVerified.Add(float64(block.BatchVerifiedCount))

@@ -9,7 +9,7 @@ import (
 
 // These bounds decide only a vote, never validity, so they are not consensus rules.
 const (
-	// maxTimestampLead is how far a timestamp may be ahead of the voter's clock. It bounds the work budget
+	// maxTimestampLead is how far a timestamp may be ahead of the voter's clock. It bounds the chain time
 	// that a leader can take from its successors.
 	maxTimestampLead protocol.Timestamp = 500
 	// maxTimestampAge is how far the timestamp of a payload with transactions may be behind the voter's clock.
