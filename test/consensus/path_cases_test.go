@@ -9,8 +9,6 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/simulation"
-	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type (
@@ -29,8 +27,6 @@ type pathCase struct {
 	scenario
 	// check, unless nil, adds the requirements of the case.
 	check func(testing.TB, simulation.Result)
-	// knownFailure, unless empty, matches each way in which the node's pool fails the case.
-	knownFailure string
 	// extraSeedCount adds seeds to a case whose failure depends on the leader order.
 	extraSeedCount uint64
 }
@@ -188,7 +184,7 @@ func listPathCases() map[string]pathCase {
 			scenario: editScenario(newMission(16*second, nil, fault{From: second, To: 16 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
 				c.Machines, c.Streams[0].Rate = repeatMachine(smallValidatorCount, 8, 0.25), 800
 			}),
-			check: requireP99("users", 0, 8*second), knownFailure: "property 3", extraSeedCount: 1,
+			check: requireP99("users", 0, 8*second), extraSeedCount: 1,
 		},
 		"three censoring leaders": {
 			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
@@ -198,24 +194,24 @@ func listPathCases() map[string]pathCase {
 				Machines: drawClusterMachines(validatorCount), HasRegions: true, TransactionScale: 8, Duration: 20 * second, Streams: []stream{newUsers(20 * second)},
 				Faults: []fault{{From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector}},
 			},
-			check: requireP99("users", 2*second, 4*second), knownFailure: "property [2-4]|p99 of users",
+			check: requireP99("users", 2*second, 4*second),
 		},
 		"repeated overloads and leader failures on 2 cores": {
-			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property [2-5]|p99 of highest tips",
+			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second),
 		},
 
 		"1 junk raises no base fee": {scenario: newMission(8*second, nil, newLiars(8*second, simulation.JunkPayloads)), check: requireMinimumBaseFee},
 		"2 nonce chains in full blocks with wrong estimates": {scenario: newMission(10*second, []stream{
 			{Name: "chains", From: second, To: 10 * second, Rate: 8000, BurstSize: 200, IsChain: true, SenderCount: 10, Tip: 2 * idleTip},
 			{Name: "heavy", From: second, To: 10 * second, Rate: 30, SenderCount: 4, Tip: 2 * idleTip, Work: heavyWork},
-		}), knownFailure: "property 5"},
+		})},
 		"3 tipless costly transactions beside high tips": {
 			scenario: newMission(10*second, []stream{{Name: "costly", From: second, To: 10 * second, Rate: 6, Work: simulation.CostliestWork, Callee: 1}}),
 			check:    requireP99("users", 0, 1500*time.Millisecond),
 		},
 		"3 bots with low estimates": {scenario: newMission(10*second, []stream{
 			{Name: "bots", From: second, To: 10 * second, Rate: 200, SenderCount: 10, Tip: 10 * idleTip, OutbidPercent: 200, Work: heavyWork},
-		}), knownFailure: "property 5: .* crowded"},
+		})},
 		"4 censorship with slow timestamps": {
 			scenario: newMission(12*second, nil, newLiars(12*second, simulation.Censorship|simulation.SlowTimestamps)), check: requireP99("users", 0, 4*second),
 		},
@@ -225,7 +221,7 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 bots outbid everyone": {
 			scenario: newMission(8*second, []stream{newBots(second, 8*second)}),
-			check:    requireP99("users", 0, 1500*time.Millisecond), knownFailure: "property [35]|p99 of users",
+			check:    requireP99("users", 0, 1500*time.Millisecond),
 		},
 		"5 backlog of an outage": {
 			scenario: newMission(10*second, []stream{{Name: "more users", To: 10 * second, Rate: 1400, Tip: idleTip}}, fault{From: 2 * second, To: 10 * second, LeaderCount: 3, Hangs: true}),
@@ -233,11 +229,11 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 leaders hang while bots outbid everyone": {
 			scenario: newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true}),
-			check:    requireP99("users", 0, 4*second), knownFailure: "property [235]|p99 of users",
+			check:    requireP99("users", 0, 4*second),
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
-		}), knownFailure: "property [235]", extraSeedCount: 1},
+		}), extraSeedCount: 1},
 		"6 stale acknowledgements": {
 			scenario: newMission(6*second, nil, newLiars(6*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
 		},
@@ -245,7 +241,7 @@ func listPathCases() map[string]pathCase {
 			scenario: editScenario(newMission(24*second, nil, fault{To: 24 * second, Indexes: regionB, PayloadLies: simulation.Censorship}), func(c *scenario) {
 				c.TermDuration, c.Streams[0].Rate = 2*second, 500
 			}),
-			check: requireSuccessionMemory, knownFailure: "leads again", extraSeedCount: 2,
+			check: requireSuccessionMemory, extraSeedCount: 2,
 		},
 		"8 rolling restart under rules version 2": newRollingRestart(2),
 		"8 rolling restart under rules version 3": newRollingRestart(3),
@@ -260,26 +256,12 @@ func TestPathCases(t *testing.T) {
 	for name, test := range listPathCases() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var results []simulation.Result
 			for test.Seed = *firstSeed; test.Seed <= *firstSeed+test.extraSeedCount; test.Seed++ {
-				results = append(results, runScenario(t, test.scenario))
-			}
-			checkResults := func(t testing.TB) {
-				for index, result := range results {
-					for _, property := range pathcheck.ListProperties() {
-						if err := result.Check(property); err != nil {
-							t.Errorf("seed %d violates %v", *firstSeed+uint64(index), err)
-						}
-					}
-					if test.check != nil {
-						test.check(t, result)
-					}
+				result := runScenario(t, test.scenario)
+				checkProperties(t, test.Seed, result)
+				if test.check != nil {
+					test.check(t, result)
 				}
-			}
-			if test.knownFailure != "" && *designName == "node" {
-				knownbug.ExpectFailure(t, test.knownFailure, checkResults)
-			} else {
-				checkResults(t)
 			}
 		})
 	}

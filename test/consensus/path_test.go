@@ -23,10 +23,9 @@ const reportWindow = 4 * time.Second
 var designs = map[string]transactionpath.Constructor{"node": simulation.NewNodePath}
 
 var (
-	designName    = flag.String("design", "node", "design of the transaction path in the Path tests")
-	pathSeedCount = flag.Uint64("path-seeds", 4, "number of seeds of TestPathRandomLoad")
-	// The node's pool violates the other properties in many seeds: see TestPathCases.
-	propertyDigits   = flag.String("properties", "1", "the properties that TestPathRandomLoad requires, such as 12345; it logs violations of the others")
+	designName       = flag.String("design", "node", "design of the transaction path in the Path tests")
+	pathSeedCount    = flag.Uint64("path-seeds", 4, "number of seeds of TestPathRandomLoad")
+	propertyDigits   = flag.String("properties", "12345", "the properties that the Path tests require; they log violations of the others")
 	transactionScale = flag.Int("scale", 0, "real transactions for each simulated one in the Path tests, or 0 for the scenario's own number")
 )
 
@@ -71,14 +70,17 @@ func TestPathRandomLoad(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*pathSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result := runScenario(t, simulation.DrawScenario(seed))
-			for _, property := range pathcheck.ListProperties() {
-				if err := result.Check(property); err != nil && strings.Contains(*propertyDigits, fmt.Sprint(int(property))) {
-					t.Errorf("seed %d violates %v", seed, err)
-				} else if err != nil {
-					t.Logf("seed %d violates %v", seed, err)
-				}
-			}
+			checkProperties(t, seed, runScenario(t, simulation.DrawScenario(seed)))
 		})
+	}
+}
+
+func checkProperties(t *testing.T, seed uint64, result simulation.Result) {
+	for _, property := range pathcheck.ListProperties() {
+		if err := result.Check(property); err != nil && strings.Contains(*propertyDigits, fmt.Sprint(int(property))) {
+			t.Errorf("seed %d violates %v", seed, err)
+		} else if err != nil {
+			t.Logf("seed %d violates %v", seed, err)
+		}
 	}
 }
