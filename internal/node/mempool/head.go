@@ -66,7 +66,7 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	nextBaseFee := execution.ComputeNextBaseFee(p.capacity, latest.ExtractHeader())
-	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: clampFee(nextBaseFee), state: state}
+	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: ClampFee(nextBaseFee), state: state}
 	for hasSkippedBlocks && len(p.table.accounts) > 0 {
 		p.table.removeEntry(p.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
 	}
@@ -101,7 +101,7 @@ func (p *Pool) listBlocks(previous *chainHead, latest *execution.Block) ([]*exec
 
 // recordUsage updates the estimates and the congestion.
 func (p *Pool) recordUsage(block *execution.Block) {
-	usage, baseFee := block.GetUsage(), clampFee(block.BaseFee())
+	usage, baseFee := block.GetUsage(), ClampFee(block.BaseFee())
 	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.capacity.IsFull(usage)}
 	p.estimator.decayUsages(recent.duration)
 	for index, work := range block.Works {

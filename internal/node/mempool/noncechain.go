@@ -20,12 +20,13 @@ type offer struct {
 
 func newOffer(transaction *types.Transaction) offer {
 	return offer{
-		feeCap: clampFee(transaction.GasFeeCap()), tipCap: clampFee(transaction.GasTipCap()),
+		feeCap: ClampFee(transaction.GasFeeCap()), tipCap: ClampFee(transaction.GasTipCap()),
 		gasLimit: transaction.Gas(), byteCount: int(transaction.Size()), class: classifyCall(transaction),
 	}
 }
 
-func clampFee(fee *big.Int) int64 {
+// ClampFee limits fee to math.MaxInt64.
+func ClampFee(fee *big.Int) int64 {
 	if !fee.IsInt64() {
 		return math.MaxInt64
 	}
@@ -33,12 +34,6 @@ func clampFee(fee *big.Int) int64 {
 }
 
 func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-baseFee) }
-
-// GetEffectiveTip returns the tip by which pools rank transaction. It is negative if the fee cap is below baseFee.
-func GetEffectiveTip(transaction *types.Transaction, baseFee *big.Int) int64 {
-	fees := offer{feeCap: clampFee(transaction.GasFeeCap()), tipCap: clampFee(transaction.GasTipCap())}
-	return fees.getTip(clampFee(baseFee))
-}
 
 // nonceChain iterates over the entries of one sender that can execute one after the other.
 type nonceChain struct {

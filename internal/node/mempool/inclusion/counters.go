@@ -9,13 +9,18 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// fullBlockDivisor gives the part of its duration that a full block takes from the idle counter. To omit a transaction, a leader
-// must then fill four blocks in five, which raises the base fee. With a divisor of 2 it could keep the base fee constant.
-const fullBlockDivisor = 4
+const (
+	// fullBlockDivisor gives the part of its duration that a full block takes from the idle counter. To omit a transaction, a leader
+	// must then fill four blocks in five, which raises the base fee. With a divisor of 2 it could keep the base fee constant.
+	fullBlockDivisor = 4
+	// excusePercent weights the work that pays at least the tip, so that 40% of it excuses a leader. An honest one gives it 50%.
+	// Without that margin the order counter of a sender just below the tip list would be a random walk.
+	excusePercent = 150
+)
 
 // counters measure how long a leader has omitted one transaction. Neither falls below zero.
 type counters struct {
-	// idle grows in blocks that had room, and order in full blocks whose work mostly paid a lower tip.
+	// idle grows in blocks that had room, and order in full blocks with too much work that paid a lower tip.
 	idle, order time.Duration
 }
 
@@ -29,7 +34,7 @@ func (c *counters) addBlock(block *blockFacts, tip int64) {
 	}
 	c.idle = max(c.idle-block.duration/fullBlockDivisor, 0)
 	lowerWork, totalWork := block.sumWorkBelow(tip)
-	c.order = max(c.order+lowerWork-(totalWork-lowerWork), 0)
+	c.order = max(c.order+lowerWork-(totalWork-lowerWork)*excusePercent/100, 0)
 }
 
 // tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.

@@ -70,7 +70,9 @@ func newHarness(t *testing.T) *harness {
 		GetNetworkHeight: func() protocol.Height { return 0 },
 	}, mempool.Environment{
 		Chain: h.chain, RequestTick: func() {}, Random: rand.New(rand.NewPCG(1, 2)),
-		GetState: func(height protocol.Height) (mempool.State, error) { return delegatedState{h.chain.GetState(height)}, nil },
+		GetState: func(height protocol.Height) (mempool.State, error) {
+			return delegatedState{h.chain.GetState(height)}, nil
+		},
 		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {
 			h.recoveryCount += len(encodings)
 			return h.ledger.DecodeReceived(encodings, hints)

@@ -65,9 +65,9 @@ type Monitor struct {
 	witnessed    witnessedSet
 	late         lateSender
 	// origins and reports are indexed by validator.
-	origins   []originLimiters
-	reports   []waitReport
-	relayedAt time.Time
+	origins                 []originLimiters
+	reports                 []waitReport
+	relayedAt, nextUpdateAt time.Time
 }
 
 // New returns a monitor without late transactions.
@@ -132,10 +132,16 @@ func (m *Monitor) Tick() (deadline time.Time, err error) {
 	if !m.isValidator(m.config.Self) || len(m.leaders) == 0 {
 		return deadline, nil
 	}
+	previousHead := m.head
 	if err := m.followChain(now); err != nil {
 		return deadline, err
 	}
 	m.declareLateSubmissions(now)
+	// The rest takes time for each witnessed transaction, and the pool requests many ticks.
+	if m.head == previousHead && now.Before(m.nextUpdateAt) && (!m.witnessed.hasAdditions || !m.mayRelay(now)) {
+		return m.nextUpdateAt, nil
+	}
+	m.nextUpdateAt = deadline
 	// During catch-up, execution can prune a state before this goroutine opens it.
 	if err := m.readSenders(); errors.Is(err, execution.ErrStatePruned) {
 		return deadline, nil
@@ -143,7 +149,9 @@ func (m *Monitor) Tick() (deadline time.Time, err error) {
 		return deadline, err
 	}
 	m.witnessed.removeExpired(now)
-	m.relayTransactions(now)
+	if m.mayRelay(now) {
+		m.relayTransactions(now)
+	}
 	wait := m.witnessed.getLongestWait()
 	m.reportWait(now, wait)
 	m.wait.Store(int64(max(wait, m.computeAdoptedWait(now))))
@@ -159,7 +167,7 @@ func (m *Monitor) followLeader(now time.Time) {
 		m.wait.Store(wait)
 		return
 	}
-	m.leaders, m.leaderChangedAt = slices.Clone(leaders), now
+	m.leaders, m.leaderChangedAt, m.nextUpdateAt = slices.Clone(leaders), now, now
 	clear(m.reports)
 	for _, sender := range m.witnessed.senders {
 		sender.restartWaits(0)

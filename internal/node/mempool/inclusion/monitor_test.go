@@ -40,7 +40,7 @@ func TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader(t *testing.T) {
 	}{
 		"equal tips":            {func(h *harness) { h.addFullBlocks(1, ordinaryTip) }, true},
 		"half with a lower tip": {func(h *harness) { h.addFullBlocks(1, ordinaryTip, 0) }, true},
-		"more with a lower tip": {func(h *harness) { h.addFullBlocks(1, ordinaryTip, ordinaryTip-1, ordinaryTip-1) }, false},
+		"more with a lower tip": {func(h *harness) { h.addFullBlocks(1, ordinaryTip, ordinaryTip-1, ordinaryTip-1, 0) }, false},
 		"four full in five":     {func(h *harness) { h.addFullBlocks(4, ordinaryTip); h.addEmptyBlocks(1) }, true},
 		"two full in three":     {func(h *harness) { h.addFullBlocks(2, ordinaryTip); h.addEmptyBlocks(1) }, false},
 		"invalid entries":       {func(h *harness) { h.addBlock(h.ledger.NewTransaction(spec{Sender: 9, Nonce: 1, Tip: ordinaryTip})) }, false},
@@ -228,12 +228,12 @@ func TestOrderCounterMatchesASum(t *testing.T) {
 			var expected time.Duration
 			for _, paid := range tips {
 				if paid < tip {
-					expected += 2 * blockInterval / time.Duration(len(tips))
+					expected += blockInterval * (100 + excusePercent) / 100 / time.Duration(len(tips))
 				}
 			}
 			actual := counters{order: time.Second}
 			actual.addBlock(h.recentBlocks[len(h.recentBlocks)-1], tip)
-			require.InDelta(t, time.Second+expected-blockInterval, actual.order, float64(time.Millisecond), "tip %d, block %v", tip, tips)
+			require.InDelta(t, time.Second+expected-blockInterval*excusePercent/100, actual.order, float64(time.Millisecond), "tip %d, block %v", tip, tips)
 		}
 	}
 }

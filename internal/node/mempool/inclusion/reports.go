@@ -60,6 +60,7 @@ func (m *Monitor) receiveReport(from quorum.ValidatorIndex, items [][]byte) erro
 	defer m.mutex.Unlock()
 	if m.isValidator(from) && slices.Contains(m.leaders, quorum.ValidatorIndex(binary.BigEndian.Uint16(items[0]))) {
 		m.reports[from] = waitReport{time.Duration(binary.BigEndian.Uint64(items[0][2:])), m.config.Now()}
+		m.wait.Store(max(m.wait.Load(), int64(m.computeAdoptedWait(m.config.Now()))))
 	}
 	return nil
 }

@@ -117,16 +117,18 @@ func (m *Monitor) readSenders() error {
 		}
 		sender.readHeight, sender.isStale = height, false
 		m.witnessed.removeUsedNonces(sender, m.config.Now())
-		sender.updateValidity(height, m.head.BaseFee(), m.pool.IsRestricted(height))
+		sender.updateValidity(height, mempool.ClampFee(m.head.BaseFee()), m.pool.IsRestricted(height))
 	}
 	return nil
 }
 
+func (m *Monitor) mayRelay(now time.Time) bool {
+	return now.Sub(m.relayedAt) >= batchInterval || m.relayedAt.Before(m.leaderChangedAt)
+}
+
 // relayTransactions sends the valid transactions that the leader has not had lately, and starts their waits.
 func (m *Monitor) relayTransactions(now time.Time) {
-	if now.Sub(m.relayedAt) < batchInterval && m.relayedAt.After(m.leaderChangedAt) {
-		return
-	}
+	m.witnessed.hasAdditions = false
 	knownHeight := max(protocol.Height(m.proposedHeight.Load()), m.config.GetNetworkHeight(), m.head.Height())
 	var items [][]byte
 	for _, sender := range m.witnessed.senders {

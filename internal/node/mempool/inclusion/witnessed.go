@@ -3,7 +3,6 @@ package inclusion
 import (
 	"cmp"
 	"math"
-	"math/big"
 	"slices"
 	"time"
 
@@ -34,6 +33,8 @@ type witnessedTransaction struct {
 	*execution.Transaction
 	counters
 	cost uint256.Int
+	// tipCap and feeCap are limited to math.MaxInt64.
+	tipCap, feeCap int64
 	// budget is that of the origin, and has paid for the relay.
 	budget                *rate.Limiter
 	declaredAt, relayedAt time.Time
@@ -66,11 +67,11 @@ func (s *witnessedSender) restartWaits(index int) {
 }
 
 // updateValidity decides which transactions a block with baseFee could execute in order, on the state after height.
-func (s *witnessedSender) updateValidity(height protocol.Height, baseFee *big.Int, isRestricted bool) {
+func (s *witnessedSender) updateValidity(height protocol.Height, baseFee int64, isRestricted bool) {
 	balance, tip, byteCount, isValid := s.Balance, int64(math.MaxInt64), 0, true
 	for index, t := range s.transactions {
 		if isValid {
-			tip, byteCount = min(tip, mempool.GetEffectiveTip(t.Transaction.Transaction, baseFee)), byteCount+mempool.CountChargedBytes(t.Transaction)
+			tip, byteCount = min(tip, t.tipCap, t.feeCap-baseFee), byteCount+mempool.CountChargedBytes(t.Transaction)
 			_, lacksFunds := balance.SubOverflow(&balance, &t.cost)
 			isValid = t.Nonce() == s.Nonce+uint64(index) && tip >= 0 && !lacksFunds && (!isRestricted || !s.IsDelegated || byteCount <= mempool.RestrictedSenderBytes)
 		}
@@ -89,6 +90,8 @@ type witnessedSet struct {
 	byAddress map[common.Address]*witnessedSender
 	// byEncoding saves the sender recovery of a transaction that is declared late again.
 	byEncoding map[string]*witnessedTransaction
+	// hasAdditions is set by a new transaction, until the next relay.
+	hasAdditions bool
 }
 
 // addTransaction charges budget, and ignores transaction if that is exhausted. Of two with one nonce it keeps the higher fee cap.
@@ -105,6 +108,7 @@ func (w *witnessedSet) addTransaction(transaction *execution.Transaction, budget
 		w.byAddress[sender.address], w.senders = sender, append(w.senders, sender)
 	}
 	added := &witnessedTransaction{Transaction: transaction, budget: budget, declaredAt: now, validHeight: neverValid}
+	added.tipCap, added.feeCap = mempool.ClampFee(transaction.GasTipCap()), mempool.ClampFee(transaction.GasFeeCap())
 	if added.cost.SetFromBig(transaction.Cost()) {
 		added.cost.SetAllOne()
 	}
@@ -115,14 +119,14 @@ func (w *witnessedSet) addTransaction(transaction *execution.Transaction, budget
 	case !isFound:
 		sender.transactions = slices.Insert(sender.transactions, index, added)
 		sender.restartWaits(index)
-	case transaction.GasFeeCapCmp(sender.transactions[index].Transaction.Transaction) > 0:
+	case added.feeCap > sender.transactions[index].feeCap:
 		delete(w.byEncoding, string(sender.transactions[index].Raw))
 		sender.transactions[index] = added
 		sender.restartWaits(index)
 	default:
 		return
 	}
-	w.byEncoding[string(transaction.Raw)] = added
+	w.byEncoding[string(transaction.Raw)], w.hasAdditions = added, true
 }
 
 // renewTransaction reports whether raw is witnessed, and restarts its lifetime.
@@ -143,7 +147,7 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 	if len(w.senders) == 0 {
 		return
 	}
-	height, baseFee := block.Height(), block.BaseFee()
+	height, baseFee := block.Height(), mempool.ClampFee(block.BaseFee())
 	for _, sender := range w.senders {
 		sender.updateValidity(height-1, baseFee, isRestricted)
 		for _, t := range sender.transactions {
