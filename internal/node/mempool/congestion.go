@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// An executable submission ages only during full blocks. At maxSenderAge its sender's further transactions are refused.
-	// At maxQueueAge, counted while it has no waiting predecessor, all that would go behind it are.
-	maxSenderAge = time.Second
-	maxQueueAge  = 2 * time.Second
+	// An executable submission ages only during full blocks. At maxQueueAge the transactions that would follow it are
+	// refused. Those of its own sender already are at maxHeavySenderAge, if a block interval of that sender's work waits.
+	maxQueueAge       = 2 * time.Second
+	maxHeavySenderAge = time.Second
 	// congestionMemory is the chain time for which a full block sustains refusals, and counts in the competing tip and the load.
 	congestionMemory = time.Second
 	// fullLoadRate is the number of transactions a second at which GetLoad is 1.
@@ -23,7 +23,7 @@ const (
 
 var (
 	errCongested       = fmt.Errorf("%w: transactions with at least this tip have waited for %s behind full blocks; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueAge)
-	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for %s behind full blocks; retry later", ErrOverloaded, maxSenderAge)
+	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for over %s behind full blocks; retry later", ErrOverloaded, maxHeavySenderAge)
 )
 
 // payment is an executed transaction.
@@ -46,19 +46,18 @@ type congestion struct {
 	unappliedTime time.Duration
 	// blocks covers congestionMemory, in order of height.
 	blocks []recentBlock
-	// refusedTips has the highest refused tip, or nil: at index 0 for a transaction that fits the first round of the
-	// turn list, and at index 1 for a costlier one. A submission in a later round does not precede the former.
-	refusedTips     [2]*int64
+	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
+	levels []payment
+	// refusedTips has the highest tip of a submission of maxQueueAge, by its sender's round in the turn list.
+	refusedTips     map[int]int64
 	isSenderRefused map[common.Address]bool
-	// medianTip is nil until it is computed for the current blocks.
-	medianTip *int64
 }
 
 func (c *congestion) addBlock(block recentBlock) {
 	if block.isFull {
 		c.unappliedTime += block.duration
 	}
-	c.blocks, c.medianTip = append(c.blocks, block), nil
+	c.blocks, c.levels = append(c.blocks, block), nil
 	for c.sumDurations()-c.blocks[0].duration >= congestionMemory {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
@@ -78,66 +77,55 @@ func (c *congestion) hasFullBlock() bool {
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	c.refusedTips, c.isSenderRefused, c.unappliedTime = [2]*int64{}, nil, 0
+	c.refusedTips, c.isSenderRefused, c.unappliedTime = nil, nil, 0
 	if !c.hasFullBlock() || p.local.count == 0 {
 		return
 	}
-	c.isSenderRefused = make(map[common.Address]bool)
+	c.refusedTips, c.isSenderRefused = make(map[int]int64), make(map[common.Address]bool)
 	for _, a := range p.table.accounts {
 		if a.hasSubmission() {
-			chain := a.startChain(p.findUnorderedNonce(a), p.head.Load())
-			p.ageFirstEntry(a, &chain, elapsed)
-			p.ageSubmissions(a, &chain, elapsed)
+			p.ageSubmissions(a, elapsed)
 		}
 	}
 }
 
-// ageFirstEntry counts only blocks whose work mostly outbids the first entry of chain. Other full blocks end the leader's term,
-// so they show no overload.
-func (p *Pool) ageFirstEntry(a *account, chain *nonceChain, elapsed time.Duration) {
-	c, first := &p.congestion, chain.entry
-	if first == nil || first.submission == nil || chain.isRestricted {
+// ageSubmissions counts elapsed only if a third of the recent work paid at least a submission's tip.
+// Other full blocks end the leader's term, so they show no overload.
+func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
+	c, chain := &p.congestion, a.startChain(p.findUnorderedNonce(a), p.head.Load())
+	if chain.entry == nil {
 		return
 	}
-	if chain.tip <= c.getMedianTip() {
-		first.firstAge += elapsed
-	}
-	if first.firstAge < maxQueueAge {
-		return
-	}
-	cost := p.estimator.getUsage(a.address) + p.estimateCost(first)
-	for index := getRefusalIndex(cost); index < len(c.refusedTips); index++ {
-		if c.refusedTips[index] == nil || *c.refusedTips[index] < chain.tip {
-			c.refusedTips[index] = new(chain.tip)
-		}
-	}
-}
-
-// ageSubmissions refuses a sender only while a block interval of its work waits. So the queue of a bot never runs empty,
-// and a light sender is not refused for the delay that others cause.
-func (p *Pool) ageSubmissions(a *account, chain *nonceChain, elapsed time.Duration) {
-	var oldestAge, waitingCost time.Duration
-	for ; chain.entry != nil && !chain.isRestricted; chain.advance() {
+	tip, cost := chain.tip, p.estimateCost(chain.entry)
+	waitingCost := p.estimateWaitingCost(&chain, cost)
+	var oldestAge time.Duration
+	for outbiddingTip := c.findTip(3); chain.entry != nil && !chain.isRestricted; chain.advance() {
 		if e := chain.entry; e.submission != nil {
-			e.age += elapsed
-			oldestAge = max(oldestAge, e.age)
-			if waitingCost < p.capacity.BlockInterval {
-				waitingCost += p.estimateCost(e)
+			if chain.tip <= outbiddingTip {
+				e.age += elapsed
+			}
+			if e.age > oldestAge {
+				oldestAge, tip = e.age, chain.tip
 			}
 		}
 	}
-	if oldestAge >= maxSenderAge && waitingCost >= p.capacity.BlockInterval {
-		p.congestion.isSenderRefused[a.address] = true
+	if oldestAge >= maxQueueAge {
+		round := getRound(p.estimator.getUsage(a.address) + cost + waitingCost)
+		c.refusedTips[round] = max(c.refusedTips[round], tip)
+	}
+	if oldestAge >= maxQueueAge || oldestAge >= maxHeavySenderAge && cost+waitingCost >= p.capacity.BlockInterval {
+		c.isSenderRefused[a.address] = true
 	}
 }
 
-func getRefusalIndex(cost time.Duration) int { return int(min(cost/turnCost, 1)) }
-
-// checkCongestion needs no sender, so that an overload takes little CPU time from execution.
+// checkCongestion refuses a transaction that would follow an old submission in both lists. It needs no sender, so an
+// overload takes little CPU time from execution.
 func (p *Pool) checkCongestion(o *offer, tip int64) error {
-	cost := p.capacity.ComputeCost(p.estimator.estimateUse(common.Address{}, o).Work.Work)
-	if refused := p.congestion.refusedTips[getRefusalIndex(cost)]; refused != nil && tip <= *refused {
-		return errCongested
+	ownRound := getRound(p.capacity.ComputeCost(p.estimator.estimateUse(common.Address{}, o).Work.Work))
+	for round, refusedTip := range p.congestion.refusedTips {
+		if round <= ownRound && tip <= refusedTip {
+			return errCongested
+		}
 	}
 	return nil
 }
@@ -164,35 +152,26 @@ func (p *Pool) GetCompetingTip() *big.Int {
 	if !p.congestion.hasFullBlock() {
 		return nil
 	}
-	return big.NewInt(min(p.congestion.getMedianTip(), head.nextBaseFee))
+	return big.NewInt(min(p.congestion.findTip(2), head.nextBaseFee))
 }
 
-// getMedianTip covers the recent full blocks.
-func (c *congestion) getMedianTip() int64 {
-	if c.medianTip == nil {
-		var payments []payment
+// findTip returns the lowest tip in the best-paying 1/divisor of the work of the recent full blocks.
+func (c *congestion) findTip(divisor time.Duration) int64 {
+	if c.levels == nil {
+		c.levels = []payment{}
 		for _, block := range c.blocks {
-			payments = append(payments, block.payments...)
+			c.levels = append(c.levels, block.payments...)
 		}
-		c.medianTip = new(findMedianTip(payments))
-	}
-	return *c.medianTip
-}
-
-// findMedianTip weights payments by cost, and reorders them.
-func findMedianTip(payments []payment) (tip int64) {
-	slices.SortFunc(payments, func(a, b payment) int { return cmp.Compare(b.tip, a.tip) })
-	var remaining time.Duration
-	for _, next := range payments {
-		remaining += next.cost
-	}
-	for _, next := range payments {
-		if remaining <= 0 {
-			break
+		slices.SortFunc(c.levels, func(a, b payment) int { return cmp.Compare(b.tip, a.tip) })
+		for index := 1; index < len(c.levels); index++ {
+			c.levels[index].cost += c.levels[index-1].cost
 		}
-		tip, remaining = next.tip, remaining-2*next.cost
 	}
-	return tip
+	if len(c.levels) == 0 {
+		return 0
+	}
+	index, _ := slices.BinarySearchFunc(c.levels, c.levels[len(c.levels)-1].cost/divisor, func(level payment, cost time.Duration) int { return cmp.Compare(level.cost, cost) })
+	return c.levels[index].tip
 }
 
 // GetLoad returns the network's recent transactions a second as a share of fullLoadRate, at most 1.

@@ -187,7 +187,7 @@ func (p *Pool) GetPendingTransaction(hash common.Hash) *execution.Transaction {
 type Status struct {
 	// SubmissionCount counts the transactions of this node's clients, and PeerTransactionCount all others.
 	SubmissionCount, PeerTransactionCount int
-	// IsRefusing means that new transactions need a higher tip than those that wait.
+	// IsRefusing means that full blocks make the pool refuse some senders or tips.
 	IsRefusing bool
 }
 
@@ -195,5 +195,5 @@ type Status struct {
 func (p *Pool) GetStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: p.congestion.refusedTips[1] != nil}
+	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: len(p.congestion.isSenderRefused) > 0}
 }

@@ -23,11 +23,19 @@ type Candidate struct {
 	chain nonceChain
 	// usage is the cost of the sender's recent, ordered and scheduled transactions, including the entry.
 	usage time.Duration
+	// round also counts the sender's waiting entries, so a sender that asks for more than it gets follows one that does not.
+	round int
 	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
 }
 
-func (c *Candidate) getRound() time.Duration { return c.usage / turnCost }
+func getRound(demand time.Duration) int { return int(demand / turnCost) }
+
+// estimateWaitingCost covers the entries that follow the current one of chain, whose cost is entryCost.
+// The limit lets all senders with long queues take equal turns.
+func (p *Pool) estimateWaitingCost(chain *nonceChain, entryCost time.Duration) time.Duration {
+	return min(time.Duration(len(chain.following))*entryCost, 2*p.capacity.BlockInterval)
+}
 
 // candidateHeap orders the tip list by tip, and the turn list by round. Ties go in order of arrival.
 type candidateHeap struct {
@@ -41,7 +49,7 @@ func (h *candidateHeap) Less(i, j int) bool {
 	a, b := h.candidates[i], h.candidates[j]
 	order := cmp.Compare(b.Tip, a.Tip)
 	if h.list == protocol.TurnList {
-		order = cmp.Compare(a.getRound(), b.getRound())
+		order = cmp.Compare(a.round, b.round)
 	}
 	return order < 0 || order == 0 && a.chain.sequence < b.chain.sequence
 }
@@ -97,7 +105,9 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 		return false
 	}
 	c.Entry, c.Tip, c.Estimate = c.chain.entry, c.chain.tip, s.pool.estimateEntry(c.chain.entry)
-	c.usage += s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
+	cost := s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
+	c.usage += cost
+	c.round = getRound(c.usage + s.pool.estimateWaitingCost(&c.chain, cost))
 	return true
 }
 

@@ -41,8 +41,8 @@ type Entry struct {
 
 	// submission is nil unless this node is the entry node.
 	submission *Submission
-	// age sums the full blocks in which the submission was executable, and firstAge those in which it also had no waiting predecessor.
-	age, firstAge time.Duration
+	// age sums the full blocks in which the submission was executable and had to wait.
+	age time.Duration
 }
 
 // account exists while its sender has an entry.
