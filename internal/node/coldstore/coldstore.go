@@ -4,7 +4,7 @@
 // Invariants:
 //   - A record leaves the database only after its file is durable and has been read back.
 //   - No file is ever deleted.
-//   - A missing or damaged file is errkind.ErrUnavailable, so it never stops the node.
+//   - A missing or damaged file, or one with other records than were moved, is errkind.ErrUnavailable, so it never stops the node.
 package coldstore
 
 import (
@@ -243,7 +243,8 @@ func (s *Store) findRecord(minHeight protocol.Height) (height protocol.Height, f
 }
 
 func (s *Store) moveFile(ctx context.Context, heights gaps.Range) error {
-	if err := s.writeFile(ctx, heights); err != nil {
+	checksums, err := s.writeFile(ctx, heights)
+	if err != nil {
 		return err
 	}
 	s.scanMutex.Lock()
@@ -255,6 +256,7 @@ func (s *Store) moveFile(ctx context.Context, heights gaps.Range) error {
 	defer batch.Close()
 	if err := errors.Join(
 		batch.Set([]byte(movedHeightKey), protocol.MustEncodeRLP(movedHeight), nil),
+		batch.Set(encodeChecksumsKey(heights), checksums, nil),
 		batch.DeleteRange(s.encodeKey(heights.First), s.encodeKey(heights.Last+1), nil),
 	); err != nil {
 		return err

@@ -49,6 +49,10 @@ func (c *directoryCache) putDirectory(path string, directory *zipDirectory) {
 // readRecord opens the file of height for each call, so it detects a deletion. If the file was replaced, the entry
 // fails the checksum in the cached directory, and the directory is parsed again.
 func (s *Store) readRecord(height protocol.Height) ([]byte, error) {
+	checksums, err := s.readChecksums(height)
+	if err != nil {
+		return nil, err
+	}
 	path := s.getPath(getFileHeights(height))
 	file, err := s.config.FS.Open(path)
 	if err != nil {
@@ -62,7 +66,7 @@ func (s *Store) readRecord(height protocol.Height) ([]byte, error) {
 		} else if directory, err = s.parseDirectory(file); err != nil {
 			return nil, err
 		}
-		record, err := directory.readRecord(height)
+		record, err := checksums.readVerifiedRecord(directory, height)
 		if err == nil {
 			directory.isFinal = true
 			s.directories.putDirectory(path, directory)

@@ -58,33 +58,34 @@ var commentPattern = regexp.MustCompile(`^pinchain [a-z]+, format \d+, genesis 0
 
 func getEntryName(height protocol.Height) string { return fmt.Sprintf("%d.zst", height) }
 
-// writeFile durably replaces the file of heights by one that it has verified.
-func (s *Store) writeFile(ctx context.Context, heights gaps.Range) error {
+// writeFile durably replaces the file of heights by one that it has verified, and returns the checksums of its records.
+func (s *Store) writeFile(ctx context.Context, heights gaps.Range) (checksums recordChecksums, _ error) {
 	filesystem, path := s.config.FS, s.getPath(heights)
 	if _, err := filesystem.Stat(s.config.Directory); err != nil {
-		return err
+		return nil, err
 	}
 	if err := durablefs.CreateDirectory(filesystem, filesystem.PathDir(path), 0o755); err != nil {
-		return err
+		return nil, err
 	}
 	temporaryPath := path + ".tmp"
 	file, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err = errors.Join(s.writeEntries(ctx, file, heights), file.Sync(), file.Close()); err == nil {
-		_, err = s.readEntries(temporaryPath, gaps.Set{heights})
+	checksums, err = s.writeEntries(ctx, file, heights)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		_, err = s.readEntries(temporaryPath, gaps.Set{heights}, checksums)
 	}
 	if err != nil {
-		return errors.Join(err, filesystem.Remove(temporaryPath))
+		return nil, errors.Join(err, filesystem.Remove(temporaryPath))
 	}
 	if err := filesystem.Rename(temporaryPath, path); err != nil {
-		return err
+		return nil, err
 	}
-	return durablefs.SyncDirectory(filesystem, filesystem.PathDir(path))
+	return checksums, durablefs.SyncDirectory(filesystem, filesystem.PathDir(path))
 }
 
-func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.Range) error {
+func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.Range) (checksums recordChecksums, _ error) {
 	archive, resumedAt := zip.NewWriter(file), time.Now()
 	for height := heights.First; height <= heights.Last; height++ {
 		record, found, err := kvstore.Get(s.config.Database, s.encodeKey(height))
@@ -94,25 +95,26 @@ func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.R
 			record, found = moved, readErr == nil
 		}
 		if !found || ctx.Err() != nil {
-			return cmp.Or(err, ctx.Err(), errNotInDatabase)
+			return nil, cmp.Or(err, ctx.Err(), errNotInDatabase)
 		}
+		checksums = checksums.appendRecord(record)
 		entry, err := archive.CreateHeader(&zip.FileHeader{Name: getEntryName(height), Method: zip.Store})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if _, err := entry.Write(encoder.EncodeAll(record, nil)); err != nil {
-			return err
+			return nil, err
 		}
 		if elapsed := time.Since(resumedAt); elapsed > workPeriod {
 			concurrency.Sleep(ctx, pauseFactor*elapsed)
 			resumedAt = time.Now()
 		}
 	}
-	return errors.Join(archive.SetComment(s.getComment()), archive.Close())
+	return checksums, errors.Join(archive.SetComment(s.getComment()), archive.Close())
 }
 
 // readEntries verifies the records of heights, which are in the file at path. It returns those that fail, and the first error.
-func (s *Store) readEntries(path string, heights gaps.Set) (unreadable gaps.Set, err error) {
+func (s *Store) readEntries(path string, heights gaps.Set, checksums recordChecksums) (unreadable gaps.Set, err error) {
 	file, err := s.config.FS.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return heights, err
@@ -126,7 +128,7 @@ func (s *Store) readEntries(path string, heights gaps.Set) (unreadable gaps.Set,
 	}
 	for _, member := range heights {
 		for height := member.First; height <= member.Last; height++ {
-			if _, entryErr := directory.readRecord(height); entryErr != nil {
+			if _, entryErr := checksums.readVerifiedRecord(directory, height); entryErr != nil {
 				unreadable, err = unreadable.AddRange(gaps.Range{First: height, Last: height}), cmp.Or(err, entryErr)
 			}
 		}

@@ -95,7 +95,11 @@ func (s *Store) verifyRecords(heights gaps.Set) error {
 	if len(heights) == 0 {
 		return nil
 	}
-	unreadable, readErr := s.readEntries(s.getPath(getFileHeights(heights[0].First)), heights)
+	checksums, err := s.readChecksums(heights[0].First)
+	if err != nil {
+		return err
+	}
+	unreadable, readErr := s.readEntries(s.getPath(getFileHeights(heights[0].First)), heights, checksums)
 	var lost, inaccessible gaps.Set
 	for _, member := range unreadable {
 		absent, err := s.listAbsentRecords(member)
