@@ -20,25 +20,30 @@ type coin struct {
 	height bitcoin.Height
 	// spendableHeight is the lowest tip on which a transaction may spend the coin. Only that of a coinbase exceeds height.
 	spendableHeight bitcoin.Height
-	// spentHeight is 0 while the coin is unspent. Otherwise spender spent it there.
+	// spentHeight is 0 while the coin is unspent.
 	spentHeight bitcoin.Height
-	spender     chainhash.Hash
+	// isTransferred means that a transfer spent the coin at spentHeight.
+	isTransferred bool
+}
+
+// transfer is a transaction of the scanned chain that spends only coins of the wallet, and pays only the destination.
+type transfer struct {
+	txid       chainhash.Hash
+	height     bitcoin.Height
+	value, fee int64
 }
 
 // wallet is the chainreader.Scanner that collects the coins of one script.
 type wallet struct {
-	script           []byte
-	coinbaseMaturity bitcoin.Height
-	coins            map[wire.OutPoint]*coin
+	script, destination []byte
+	coinbaseMaturity    bitcoin.Height
+	coins               map[wire.OutPoint]*coin
+	transfers           []transfer
 }
 
 func (w *wallet) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	for index, transaction := range block.Transactions() {
-		for _, input := range transaction.MsgTx().TxIn {
-			if spent := w.coins[input.PreviousOutPoint]; spent != nil {
-				spent.spentHeight, spent.spender = height, *transaction.Hash()
-			}
-		}
+		w.recordSpends(height, transaction)
 		for vout, output := range transaction.MsgTx().TxOut {
 			if !bytes.Equal(output.PkScript, w.script) {
 				continue
@@ -53,11 +58,26 @@ func (w *wallet) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	}
 }
 
+func (w *wallet) recordSpends(height bitcoin.Height, transaction *btcutil.Tx) {
+	inputs, outputs := transaction.MsgTx().TxIn, transaction.MsgTx().TxOut
+	isTransfer := len(outputs) == 1 && bytes.Equal(outputs[0].PkScript, w.destination) && w.hasUnspentInputs(transaction.MsgTx())
+	var spentValue int64
+	for _, input := range inputs {
+		if spent := w.coins[input.PreviousOutPoint]; spent != nil {
+			spent.spentHeight, spent.isTransferred, spentValue = height, isTransfer, spentValue+spent.Value
+		}
+	}
+	if isTransfer {
+		w.transfers = append(w.transfers, transfer{txid: *transaction.Hash(), height: height, value: outputs[0].Value, fee: spentValue - outputs[0].Value})
+	}
+}
+
 func (w *wallet) DisconnectBlocks(forkHeight bitcoin.Height) {
+	w.transfers = slices.DeleteFunc(w.transfers, func(t transfer) bool { return t.height > forkHeight })
 	maps.DeleteFunc(w.coins, func(_ wire.OutPoint, c *coin) bool { return c.height > forkHeight })
 	for _, c := range w.coins {
 		if c.spentHeight > forkHeight {
-			c.spentHeight, c.spender = 0, chainhash.Hash{}
+			c.spentHeight = 0
 		}
 	}
 }
@@ -79,8 +99,10 @@ func (w *wallet) hasUnspentInputs(transaction *wire.MsgTx) bool {
 	})
 }
 
-// containsTransaction reports whether transaction, which spends coins of the wallet, is on the scanned chain.
-func (w *wallet) containsTransaction(transaction *wire.MsgTx) bool {
-	c := w.coins[transaction.TxIn[0].PreviousOutPoint]
-	return c != nil && c.spender == transaction.TxHash()
+// hasConflictingSpend reports whether a transaction other than a transfer has spent an input of transaction.
+func (w *wallet) hasConflictingSpend(transaction *wire.MsgTx) bool {
+	return slices.ContainsFunc(transaction.TxIn, func(input *wire.TxIn) bool {
+		c := w.coins[input.PreviousOutPoint]
+		return c != nil && c.spentHeight > 0 && !c.isTransferred
+	})
 }

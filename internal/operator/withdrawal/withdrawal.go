@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -50,7 +49,8 @@ type Config struct {
 
 // Result is the outcome of a withdrawal. Values are in satoshis.
 type Result struct {
-	// Txids are the mined transactions. Together they pay Value to the destination, and Fee to miners.
+	// Txids are the transactions that were mined during the run, also if an interrupted run sent them.
+	// Together they pay Value to the destination, and Fee to miners.
 	Txids      []chainhash.Hash
 	Value, Fee int64
 	// RemainingValue is that of the coins that are worth less than their fee, or are immature coinbase outputs.
@@ -68,8 +68,8 @@ type version struct {
 type withdrawal struct {
 	Config
 	wallet wallet
-	// versions holds all that were sent, because miners may prefer an earlier one.
-	versions []*version
+	// earlierTransfers were mined before the first version was signed. It is nil until then.
+	earlierTransfers map[chainhash.Hash]bool
 	// pending is the latest version while it can be mined, or nil.
 	pending *version
 }
@@ -77,7 +77,8 @@ type withdrawal struct {
 // Run sends transactions until the wallet has no coin that is worth its fee, and all of them have one confirmation.
 func Run(ctx context.Context, config Config) (Result, error) {
 	w := &withdrawal{Config: config, wallet: wallet{
-		script: publisher.WalletScript(config.Key.PubKey()), coinbaseMaturity: bitcoin.Height(config.Params.CoinbaseMaturity), coins: make(map[wire.OutPoint]*coin),
+		script: publisher.WalletScript(config.Key.PubKey()), destination: config.Destination,
+		coinbaseMaturity: bitcoin.Height(config.Params.CoinbaseMaturity), coins: make(map[wire.OutPoint]*coin),
 	}}
 	if config.FeeRate < 1 || config.FeeRate > config.MaxFeeRate || config.MaxFeeRate > maxFeeRate {
 		return Result{}, fmt.Errorf("the fee rate is %d and its maximum %d, expected 1 <= rate <= maximum <= %d", config.FeeRate, config.MaxFeeRate, maxFeeRate)
@@ -128,17 +129,33 @@ func (w *withdrawal) followChain(ctx context.Context, cursor chainreader.Cursor)
 
 // handleTip sends what the tip at tipHeight calls for. A running validator, or the holder of a leaked key, may have spent coins of the pending version.
 func (w *withdrawal) handleTip(tipHeight bitcoin.Height) {
-	if w.pending != nil && !w.wallet.hasUnspentInputs(w.pending.transaction) {
-		w.pending = nil
+	if w.earlierTransfers == nil {
+		w.earlierTransfers = make(map[chainhash.Hash]bool)
+		for _, mined := range w.wallet.transfers {
+			w.earlierTransfers[mined.txid] = true
+		}
 	}
 	feeRate := min(max(w.FeeRate, (w.Chain.GetMinFeeRate()+999)/1000), w.MaxFeeRate)
-	switch {
-	case w.pending == nil:
+	switch previous := w.pending; {
+	case previous == nil:
 		w.sendVersion(tipHeight, feeRate)
-	case tipHeight >= w.pending.sentHeight+publisher.ReplacementBlocks && w.pending.feeRate < w.MaxFeeRate:
-		w.sendVersion(tipHeight, min(max(feeRate, 2*w.pending.feeRate), w.MaxFeeRate))
+	case !w.wallet.hasUnspentInputs(previous.transaction):
+		w.pending = nil
+		// At a constant rate, the anchors of a running validator would outbid every version.
+		if w.wallet.hasConflictingSpend(previous.transaction) {
+			w.sendVersion(tipHeight, w.doubleFeeRate(previous, feeRate))
+		}
+		if w.pending == nil {
+			w.sendVersion(tipHeight, feeRate)
+		}
+	case tipHeight >= previous.sentHeight+publisher.ReplacementBlocks && previous.feeRate < w.MaxFeeRate:
+		w.sendVersion(tipHeight, w.doubleFeeRate(previous, feeRate))
 	}
 	w.Chain.RebroadcastTransactions(w.wallet.hasUnspentInputs)
+}
+
+func (w *withdrawal) doubleFeeRate(previous *version, minFeeRate int64) int64 {
+	return min(max(minFeeRate, 2*previous.feeRate), w.MaxFeeRate)
 }
 
 // sendVersion makes a transaction of the largest coins the pending one, unless they cannot pay feeRate.
@@ -160,7 +177,6 @@ func (w *withdrawal) sendVersion(tipHeight bitcoin.Height, feeRate int64) {
 	}
 	transaction := publisher.SignTransaction(w.Key, inputs, wire.NewTxOut(value-fee, w.Destination))
 	w.pending = &version{transaction: transaction, fee: fee, feeRate: feeRate, sentHeight: tipHeight}
-	w.versions = append(w.versions, w.pending)
 	w.Logger.Info("sending a transaction; waiting until it is mined", "txid", transaction.TxHash(), "coins", len(inputs), "satoshis", value-fee, "fee", fee)
 	if err := w.Chain.BroadcastTransaction(transaction); err != nil {
 		w.Logger.Warn("the transaction reached no external peer; retrying after each block", "error", err)
@@ -168,13 +184,11 @@ func (w *withdrawal) sendVersion(tipHeight bitcoin.Height, feeRate int64) {
 }
 
 func (w *withdrawal) summarizeResult() (result Result) {
-	for _, sent := range w.versions {
-		txid := sent.transaction.TxHash()
-		// After a reorg, the same transaction can be signed again.
-		if w.wallet.containsTransaction(sent.transaction) && !slices.Contains(result.Txids, txid) {
-			result.Txids = append(result.Txids, txid)
-			result.Value += sent.transaction.TxOut[0].Value
-			result.Fee += sent.fee
+	for _, mined := range w.wallet.transfers {
+		if !w.earlierTransfers[mined.txid] {
+			result.Txids = append(result.Txids, mined.txid)
+			result.Value += mined.value
+			result.Fee += mined.fee
 		}
 	}
 	for _, c := range w.wallet.listUnspentCoins() {

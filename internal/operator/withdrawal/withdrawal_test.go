@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/mempool"
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
@@ -160,5 +161,37 @@ func TestRunNamesAnInvalidSetting(t *testing.T) {
 			_, err := Run(h.t.Context(), config)
 			require.ErrorContains(h.t, err, message)
 		}
+	})
+}
+
+func TestWithdrawalOutbidsAnAnchorInEveryBlock(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const anchorFee = 500
+		spent, value := bitcointest.GetOutpoint(h.fundWallet(coinValue), 0), int64(coinValue)
+		sent := h.startWithdrawal()
+		for blockCount := 0; value-sent.TxOut[0].Value <= anchorFee; blockCount++ {
+			require.Less(h.t, blockCount, 4, "the fee stays at %d", value-sent.TxOut[0].Value)
+			value -= anchorFee
+			anchor := bitcointest.NewTransaction([]wire.OutPoint{spent}, wire.NewTxOut(value, h.script))
+			spent, sent = bitcointest.GetOutpoint(anchor, 0), h.requireOne(h.mineBlock(anchor))
+		}
+		h.mineBlock(sent)
+		require.Equal(h.t, []chainhash.Hash{sent.TxHash()}, (<-h.results).Txids)
+	})
+}
+
+func TestResultHasTheTransactionsToTheDestinationThatAreMinedDuringTheRun(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		const fee = 900
+		funding := h.fundWallet(coinValue, coinValue, coinValue)
+		spendCoin := func(index int, script []byte) *wire.MsgTx {
+			outpoint := wire.OutPoint{Hash: funding.TxHash(), Index: uint32(len(funding.TxOut) - 1 - index)}
+			return bitcointest.NewTransaction([]wire.OutPoint{outpoint}, wire.NewTxOut(coinValue-fee, script))
+		}
+		h.mineBlock(spendCoin(0, h.config.Destination))
+		h.startWithdrawal()
+		ofInterruptedRun, theft := spendCoin(1, h.config.Destination), spendCoin(2, []byte{txscript.OP_TRUE})
+		h.mineBlock(ofInterruptedRun, theft)
+		require.Equal(h.t, Result{Txids: []chainhash.Hash{ofInterruptedRun.TxHash()}, Value: coinValue - fee, Fee: fee}, <-h.results)
 	})
 }
