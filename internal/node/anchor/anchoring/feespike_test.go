@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
@@ -115,6 +116,27 @@ func TestSmallCoinsDoNotSlowAnchoring(t *testing.T) {
 			if slices.Contains(values, fundingValue) {
 				require.Less(t, meanFee, int64(2*4400))
 			}
+		})
+	}
+}
+
+// Anyone can copy old anchors from the mempool, and a validator has a certificate for every height.
+func TestStaleAnchorInEveryBlockDoesNotStopTheEscalation(t *testing.T) {
+	const staleBlockCount = 4 // An anchor is stale after this many blocks.
+	for _, validatorCount := range []int{1, 4} {
+		t.Run(fmt.Sprintf("validators=%d", validatorCount), func(t *testing.T) {
+			s := startSimulation(t, validatorCount)
+			s.mineBlocks(12)
+			s.mempool.minMinedFeeRate = 60
+			staleHeight := s.executed.Height
+			for range 40 {
+				staleHeight++
+				s.advanceClock(time.Second)
+				s.appendBlock(s.NewAnchor(s.CertifyHeight(staleHeight)))
+				s.announceTip()
+			}
+			require.Greater(t, s.getSuperfinalHeight(), staleHeight)
+			require.LessOrEqual(t, slices.Max(s.latencies), staleBlockCount+maxEscalationBlocks+int(s.Network.External.PinLag+s.Network.External.ConfirmationDepth))
 		})
 	}
 }

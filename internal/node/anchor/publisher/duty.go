@@ -62,6 +62,8 @@ type duty struct {
 	// durations holds the times between the latest starts, the last of which was at lastStartTime.
 	durations     []time.Duration
 	lastStartTime time.Time
+	// freshAnchorHeight is the last result of updateFreshAnchorHeight.
+	freshAnchorHeight bitcoin.Height
 }
 
 func newDuty(network *protocol.Network, self quorum.ValidatorIndex, settings Settings) duty {
@@ -110,6 +112,15 @@ func (d *duty) observeTip(tipHeight bitcoin.Height) {
 
 func (d *duty) observeAnnouncement(from quorum.ValidatorIndex, tipHeight bitcoin.Height, localHeight protocol.Height) {
 	d.announcedUntil[from], d.announcedHeights[from] = d.computeInterval(tipHeight)+1, localHeight
+}
+
+// updateFreshAnchorHeight returns the external height of the last anchor that covered the oldest of startHeights.
+// A stale anchor must not end an outage: anyone who had one mined in every block would keep all fees below the market.
+func (d *duty) updateFreshAnchorHeight(input Input) bitcoin.Height {
+	if input.MinedHeight >= d.startHeights[len(d.startHeights)-1] || input.AnchorHeight < d.freshAnchorHeight {
+		d.freshAnchorHeight = input.AnchorHeight
+	}
+	return d.freshAnchorHeight
 }
 
 // scheduleTurn returns the time at which this validator must publish in the current interval, or

@@ -236,6 +236,7 @@ func (p *Publisher) Step(input Input) Effects {
 	isSigned := false
 	if p.scannedHash == p.tip.Hash {
 		p.anchorBytes = len(p.encodeScript(input.Checkpoint))
+		input.AnchorHeight = p.duty.updateFreshAnchorHeight(input)
 		p.updateMarketRate(input)
 		if input.RingSeed != p.duty.ringSeed {
 			p.duty.shuffleRing(input.RingSeed)
