@@ -221,7 +221,7 @@ func TestBlocksAreReadFromTheColdDirectory(t *testing.T) {
 	}
 	keyCount := s.countKeys()
 	require.NoError(t, errors.Join(s.payloads.MovePayloads(t.Context(), coldstore.FileBlocks), s.MoveReceipts(t.Context(), coldstore.FileBlocks)))
-	require.Equal(t, keyCount-coldstore.FileBlocks+1, s.countKeys())
+	require.Equal(t, keyCount-coldstore.FileBlocks+2, s.countKeys(), "the moved height and the checksums replace the bodies")
 	s.requireReadable(first)
 
 	require.NoError(t, os.RemoveAll(s.config.ColdDirectory))
