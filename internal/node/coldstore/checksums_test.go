@@ -31,13 +31,13 @@ func buildDivergentFile(t *testing.T, name string, forkHeight protocol.Height) (
 }
 
 func TestIntactFileWithOtherRecordsIsLostAndReplaced(t *testing.T) {
-	otherStoreFile := buildDivergentFile(t, "others", 1)
+	otherStoreEntries, _, _ := bytes.Cut(buildDivergentFile(t, "others", 1), []byte("PK\x01\x02"))
 	for name, test := range map[string]struct {
 		content      []byte
 		expectedLoss gaps.Range
 	}{
 		"discarded history":                 {buildDivergentFile(t, "records", 700), gaps.Range{First: 700, Last: FileBlocks}},
-		"another store without its comment": {otherStoreFile[:bytes.Index(otherStoreFile, []byte("PK\x01\x02"))], getFileHeights(1)},
+		"another store without its comment": {otherStoreEntries, getFileHeights(1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			filesystem, loss := vfs.NewMem(), test.expectedLoss
