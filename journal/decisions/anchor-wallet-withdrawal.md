@@ -3,7 +3,7 @@
 **Problem.** No command spent an anchor wallet, so removing a validator or replacing its key stranded the coins. A leaked key's wallet could only be drained by anchors, while the thief could take it at once.
 
 **Design.** `pinchain withdraw-anchor-wallet` reads the external chain itself, and needs only the key and the genesis file. At each new block it spends what is unspent there.
-So a pending anchor that wins the race, a thief, a reorg and an interruption need no code of their own. It signs with the publisher's function, and relays [as the custodian does](transaction-relay.md).
+So a thief, a reorg and an interruption need little code of their own. That an anchor which wins the race needs none was a [wrong guess](../measurements/attempts-to-break-history-anchors-and-queries.md#two-faults-of-the-withdrawal). It signs with the publisher's function, and relays [as the custodian does](transaction-relay.md).
 
 | Rejected | Why |
 |---|---|

@@ -78,3 +78,21 @@ Three cures need no permission:
 - **`sendrawtransaction`** on that node, which announces a transaction that is already in its mempool (`node/transaction.cpp`).
 
 The script with the permission also passes on dc017e0. So it shows that the documented setting works with the mock, and no fix in the code. The fault is open with Core's defaults, as the README says.
+
+## Four later changes
+
+Another reviewer, who wrote none of them, read these commits and ran one mutation.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| d433ad9f | The bound of 400 messages in `TestDelayingLeaderCostsEachValidatorLittle` is an expected failure. | **Less strict** |
+| b3a467a6 | The custodian's test fixture has a time slice of an hour instead of 5 s. | **Slightly less strict** |
+| 5648651a | `TestSyncingNodeAnswersOnlyAboutItself` expects `SyncingReason`. | Stricter: it still compares the whole status, and now also the reason. |
+| 5648651a | The benchmark's monitor compares a cause with `"planned"` instead of importing the constant. | As strict. The value is the same. If it changed, the checker would count planned ends as replacements of honest leaders, and so fail instead of pass. |
+
+**The message bound.** Any count from 400 up now passes, so a tenfold growth would too. The limit and the seed are unchanged, the other assertions remain, and the README lists the miss.
+But a failing fault test was silenced, and the system was not fixed. An ordinary bound just above the 413 of the worst seed, beside the expected failure, would have kept a guard. The rebuilt pool must restore the plain assertion.
+
+**The time slice.** The change is justified: tests that count the effects of whole rounds depended on the machine's speed, and the tests on the fake clock keep 5 s.
+But `runOnFakeClock` sets that value itself, so no test of the package uses the one from `newCustodian`. With 1,000 hours there, the five tests of rounds and slow nodes pass, including `TestSlowNodeGetsShortRoundsAndHalfOfTheTime`.
+The fixture should restore the value that it replaced, instead of the constant.
