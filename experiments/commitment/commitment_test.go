@@ -14,7 +14,7 @@ import (
 )
 
 // setHash adapts the chosen design.
-type setHash struct{ lthash.Accumulator }
+type setHash struct{ lthash.Sum }
 
 func (h *setHash) UpdateWord(key, previous, current common.Hash) {
 	if previous != (common.Hash{}) {
@@ -23,7 +23,7 @@ func (h *setHash) UpdateWord(key, previous, current common.Hash) {
 	h.InsertElement(abiword.Join(key, current))
 }
 
-func (h *setHash) ComputeRoot() common.Hash { return h.Sum.ComputeDigest() }
+func (h *setHash) ComputeRoot() common.Hash { return h.ComputeDigest() }
 
 var constructors = map[string]func() Commitment{
 	"EthereumTrie": NewEthereumTrie,

@@ -35,10 +35,10 @@ func (o jsonObject) mergeObject(base json.Marshaler) (jsonObject, error) {
 
 func newBlockJSON(block *execution.Block, hasFullTransactions bool) (jsonObject, error) {
 	transactions := make([]any, len(block.Transactions()))
-	for index, transaction := range block.Transactions() {
+	for index, receipt := range block.Receipts {
 		var err error
 		if !hasFullTransactions {
-			transactions[index] = transaction.Hash()
+			transactions[index] = receipt.TxHash
 		} else if transactions[index], err = newTransactionJSON(block.ExtractTransaction(uint(index))); err != nil {
 			return nil, err
 		}

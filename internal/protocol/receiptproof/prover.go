@@ -45,10 +45,8 @@ func (p *Prover) ProveReceipt(block BlockProof, index uint32) []byte {
 func collectNodes(trie *listtrie.Trie, indexes ...uint32) [][]byte {
 	var nodes [][]byte
 	for _, index := range indexes {
-		nibbles := appendKeyNibbles(make([]byte, 0, 16), index)
-		for length := range len(nibbles) + 1 {
-			node, exists := trie.NodeByPath[string(nibbles[:length])]
-			if exists && !slices.ContainsFunc(nodes, func(other []byte) bool { return bytes.Equal(node, other) }) {
+		for _, node := range trie.ListProofNodes(int(index)) {
+			if !slices.ContainsFunc(nodes, func(other []byte) bool { return bytes.Equal(node, other) }) {
 				nodes = append(nodes, node)
 			}
 		}

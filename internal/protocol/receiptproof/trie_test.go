@@ -2,6 +2,7 @@ package receiptproof
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -17,7 +18,7 @@ type byteList [][]byte
 func (l byteList) Len() int                                    { return len(l) }
 func (l byteList) EncodeIndex(index int, buffer *bytes.Buffer) { buffer.Write(l[index]) }
 
-// go-ethereum builds the tries. Short values give them embedded nodes.
+// Short values give the tries embedded nodes.
 func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		list, repeatCount := make(byteList, rapid.IntRange(1, 600).Draw(t, "length")), rapid.IntRange(1, 20).Draw(t, "repeat count")
@@ -26,8 +27,12 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 		}
 		built := listtrie.BuildTrie(list)
 		var nodes nodeSet
-		for _, encoding := range built.NodeByPath {
-			nodes = append(nodes, hashedNode{crypto.Keccak256Hash(encoding), encoding})
+		for index := range list {
+			for _, encoding := range built.ListProofNodes(index) {
+				if !slices.ContainsFunc(nodes, func(node hashedNode) bool { return bytes.Equal(node.encoding, encoding) }) {
+					nodes = append(nodes, hashedNode{crypto.Keccak256Hash(encoding), encoding})
+				}
+			}
 		}
 		for index := range len(list) + 300 {
 			if value, err := nodes.findValue(built.Root, uint32(index)); index < len(list) {
@@ -41,7 +46,7 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 }
 
 func FuzzFindValue(f *testing.F) {
-	f.Add(listtrie.BuildTrie(byteList{{1}, {2}, {3}}).NodeByPath[""], uint32(2))
+	f.Add(listtrie.BuildTrie(byteList{{1}, {2}, {3}}).ListProofNodes(0)[0], uint32(2))
 	f.Fuzz(func(t *testing.T, encoding []byte, index uint32) {
 		root := hashedNode{crypto.Keccak256Hash(encoding), encoding}
 		value, _ := nodeSet{root}.findValue(root.hash, index)

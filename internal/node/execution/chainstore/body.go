@@ -81,15 +81,6 @@ func EncodeTransactions(transactions types.Transactions) [][]byte {
 	return encodings
 }
 
-// EncodeReceipts returns the RLP of receipts as a []*types.ReceiptForStorage.
-func EncodeReceipts(receipts types.Receipts) rlp.RawValue {
-	stored := make([]*types.ReceiptForStorage, len(receipts))
-	for index, receipt := range receipts {
-		stored[index] = (*types.ReceiptForStorage)(receipt)
-	}
-	return protocol.MustEncodeRLP(stored)
-}
-
 func (r *bodyRecord) encode() []byte { return bodyEncoder.EncodeAll(protocol.MustEncodeRLP(r), nil) }
 
 func (r *bodyRecord) decode(compressed []byte) error {

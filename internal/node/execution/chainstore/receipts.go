@@ -89,14 +89,17 @@ func (s *receiptScanner) scanLog() bool {
 }
 
 // ComputeBloom returns the Bloom filter of an untrusted RLP list of logs, in constant memory.
-func (h *BloomHasher) ComputeBloom(logs []byte) (bloom types.Bloom, err error) {
+func (h *BloomHasher) ComputeBloom(logs []byte) (types.Bloom, error) {
 	var scanner receiptScanner
+	h.result = types.Bloom{}
 	for scanner.logs = scanner.takeContent(&logs); scanner.scanLog(); {
 		// Without this, one byte of input could cost a hash.
 		if minBytes := common.AddressLength + len(scanner.logKeys.Topics)*common.HashLength; len(scanner.log) < minBytes {
-			return bloom, fmt.Errorf("log has %d bytes, expected at least %d", len(scanner.log), minBytes)
+			h.Flush()
+			return types.Bloom{}, fmt.Errorf("log has %d bytes, expected at least %d", len(scanner.log), minBytes)
 		}
-		h.AddLog(&bloom, &scanner.logKeys)
+		h.AddLog(&h.result, &scanner.logKeys)
 	}
-	return bloom, scanner.err
+	h.Flush()
+	return h.result, scanner.err
 }

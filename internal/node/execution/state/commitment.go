@@ -21,14 +21,14 @@ func newElement(key *wordKey, value *common.Hash) (encoded element) {
 	return encoded
 }
 
-func hashChange(accumulator *lthash.Accumulator, key *wordKey, changed *change) {
+func hashChange(difference *lthash.Sum, key *wordKey, changed *change) {
 	if changed.previous != (common.Hash{}) {
 		removed := newElement(key, &changed.previous)
-		accumulator.RemoveElement(removed[:])
+		difference.RemoveElement(removed[:])
 	}
 	if changed.current != (common.Hash{}) {
 		inserted := newElement(key, &changed.current)
-		accumulator.InsertElement(inserted[:])
+		difference.InsertElement(inserted[:])
 	}
 }
 
@@ -45,15 +45,15 @@ func newParallelSum(initial *lthash.Sum) *parallelSum {
 	return &parallelSum{semaphore: make(chan struct{}, process.CountCores()), total: *initial}
 }
 
-func (s *parallelSum) startUpdate(update func(*lthash.Accumulator)) {
+func (s *parallelSum) startUpdate(update func(*lthash.Sum)) {
 	s.semaphore <- struct{}{}
 	s.workers.Go(func() {
-		var accumulator lthash.Accumulator
-		update(&accumulator)
+		var difference lthash.Sum
+		update(&difference)
 		<-s.semaphore
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.total.Add(&accumulator.Sum)
+		s.total.Add(&difference)
 	})
 }
 

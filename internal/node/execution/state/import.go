@@ -81,9 +81,9 @@ func (i *Importer) writeTable(path string, records []Record) error {
 func (i *Importer) Commit(height protocol.Height) (common.Hash, error) {
 	sum := newParallelSum(new(lthash.Sum))
 	insertElements := func(elements []element) {
-		sum.startUpdate(func(accumulator *lthash.Accumulator) {
+		sum.startUpdate(func(difference *lthash.Sum) {
 			for index := range elements {
-				accumulator.InsertElement(elements[index][:])
+				difference.InsertElement(elements[index][:])
 			}
 		})
 	}

@@ -118,9 +118,9 @@ func (t *Transition) ApplyEffects(effects *Effects) {
 func (t *Transition) Commit() *Snapshot {
 	entries, sum := t.layer.changes.entries, newParallelSum(&t.parent.head.Sum)
 	for chunk := range slices.Chunk(entries, hashChunkWords) {
-		sum.startUpdate(func(accumulator *lthash.Accumulator) {
+		sum.startUpdate(func(difference *lthash.Sum) {
 			for index := range chunk {
-				hashChange(accumulator, &chunk[index].key, &chunk[index].value)
+				hashChange(difference, &chunk[index].key, &chunk[index].value)
 			}
 		})
 	}

@@ -20,3 +20,5 @@ func subtractLanes(s, other *Sum) {
 		binary.LittleEndian.PutUint64(s[offset:offset+8], ((left|highBits)-right&^highBits)^(^(left^right)&highBits))
 	}
 }
+
+func addExpansion(s *Sum, key *[32]byte, sign int16) { addExpansionPortably(s, key, sign) }

@@ -29,10 +29,10 @@ func TestArithmeticIsLaneWise(t *testing.T) {
 
 // The expected digest of {"a", "b"} was computed with OpenSSL and Python.
 func TestDigestMatchesIndependentImplementation(t *testing.T) {
-	var accumulator Accumulator
+	var sum Sum
 	for _, element := range []string{"c", "b", "a"} {
-		accumulator.InsertElement([]byte(element))
+		sum.InsertElement([]byte(element))
 	}
-	accumulator.RemoveElement([]byte("c"))
-	require.Equal(t, "8955fb8fb92acff95c308d8b8115f0d626849eaf70ed848f9b39a35a820ef8df", fmt.Sprintf("%x", accumulator.Sum.ComputeDigest()))
+	sum.RemoveElement([]byte("c"))
+	require.Equal(t, "8955fb8fb92acff95c308d8b8115f0d626849eaf70ed848f9b39a35a820ef8df", fmt.Sprintf("%x", sum.ComputeDigest()))
 }
