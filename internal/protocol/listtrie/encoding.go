@@ -31,7 +31,9 @@ func encodeKey(index int) nibbles {
 	return nibbles{binary.BigEndian.Uint64(buffer[:]), 2 * byteCount}
 }
 
-func (n nibbles) getNibble(index int) byte { return byte(n.bits << (nibbleBits * index) >> (64 - nibbleBits)) }
+func (n nibbles) getNibble(index int) byte {
+	return byte(n.bits << (nibbleBits * index) >> (64 - nibbleBits))
+}
 
 func (n nibbles) slice(start, end int) nibbles {
 	return nibbles{n.bits &^ (^uint64(0) >> (nibbleBits * end)) << (nibbleBits * start), end - start}

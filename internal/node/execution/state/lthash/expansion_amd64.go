@@ -12,6 +12,8 @@ var (
 )
 
 // counterBlocks is the input of AES for a keystream: the big-endian numbers from 0.
+//
+//nolint:unused // The assembly reads it.
 var counterBlocks = func() (blocks Sum) {
 	for index := range Size / aes.BlockSize {
 		blocks[(index+1)*aes.BlockSize-1] = byte(index)
