@@ -14,7 +14,8 @@ const (
 	signTime, verifyTime  = 400 * time.Microsecond, 1300 * time.Microsecond
 	// payloadByteTime applies to building or verifying a payload.
 	payloadByteTime = 10 * time.Nanosecond
-	// An entry node spends requestTime on each client's transaction, and submissionTime more if it recovers the sender.
+	// An entry node spends requestTime on each client's transaction, and submissionTime more if it accepts it.
+	// Of that, validationTime also applies to one that it refuses after recovering the sender.
 	requestTime, submissionTime = 112 * time.Microsecond, 188 * time.Microsecond
 	// validationTime applies to each transaction of a peer that the pool decodes.
 	validationTime = 60 * time.Microsecond

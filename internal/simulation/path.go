@@ -33,7 +33,7 @@ func (p *process) newPath() transactionpath.Path {
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
 		DecodeSubmitted: func(_ mempool.Client, raw []byte, _ int64) (*execution.Transaction, error) {
-			p.chargeTransactions(1, submissionTime)
+			p.chargeTransactions(1, validationTime)
 			return p.ledger.DecodeTransaction(raw)
 		},
 		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {

@@ -215,6 +215,7 @@ func (s *Simulation) signTransaction(next *transaction) {
 func (p *process) acceptTransaction(next *transaction) (err error) {
 	next.submission, err = p.path.SubmitTransaction(next.raw)
 	if err == nil {
+		p.chargeTransactions(1, submissionTime-validationTime)
 		p.pending = append(p.pending, next)
 	}
 	return err
