@@ -65,11 +65,11 @@ func CheckSender(candidate *Entry, sender SenderState) error {
 }
 
 // admitLocal adds a client's transaction, or takes over the pooled copy, whose entry node may stop retrying.
-func (p *Pool) admitLocal(candidate *Entry, sender SenderState) (*Submission, error) {
+func (p *Pool) admitLocal(client Client, candidate *Entry, sender SenderState) (*Submission, error) {
 	now, e := p.config.Now(), p.table.entryByHash[candidate.Hash()]
 	if e == nil {
 		e = candidate
-		if err := p.insertLocal(e, sender, now); err != nil {
+		if err := p.insertLocal(client, e, sender, now); err != nil {
 			return nil, err
 		}
 	} else if e.submission == nil {
@@ -90,8 +90,8 @@ func (p *Pool) admitLocal(candidate *Entry, sender SenderState) (*Submission, er
 	return e.submission, nil
 }
 
-func (p *Pool) insertLocal(candidate *Entry, sender SenderState, now time.Time) error {
-	if err := cmp.Or(p.checkClientRules(candidate, sender), p.checkSenderCongestion(candidate)); err != nil {
+func (p *Pool) insertLocal(client Client, candidate *Entry, sender SenderState, now time.Time) error {
+	if err := cmp.Or(p.checkClientRules(candidate, sender), p.checkSenderCongestion(client, candidate)); err != nil {
 		return err
 	}
 	if err := p.reserveCapacity(p.local, candidate, sender); err != nil {

@@ -49,8 +49,23 @@ type congestion struct {
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
 	// refusedTips has the highest tip of a submission of maxQueueAge, by its sender's round in the turn list.
-	refusedTips     map[int]int64
-	isSenderRefused map[common.Address]bool
+	refusedTips map[int]int64
+	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
+	isHeavy map[common.Address]bool
+	// isRepetition has the requests that would repeat or continue one that a heavy sender had refused since the last block.
+	isRepetition map[request]bool
+}
+
+// request has what is known of a submission before its sender is recovered.
+type request struct {
+	clientAddress  any
+	class          callClass
+	feeCap, tipCap int64
+	nonce          uint64
+}
+
+func newRequest(client Client, o *offer, nonce uint64) request {
+	return request{clientAddress: client.Address, class: o.class, feeCap: o.feeCap, tipCap: o.tipCap, nonce: nonce}
 }
 
 func (c *congestion) addBlock(block recentBlock) {
@@ -77,11 +92,11 @@ func (c *congestion) hasFullBlock() bool {
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	c.refusedTips, c.isSenderRefused, c.unappliedTime = nil, nil, 0
+	c.refusedTips, c.isHeavy, c.isRepetition, c.unappliedTime = nil, nil, nil, 0
 	if !c.hasFullBlock() || p.local.count == 0 {
 		return
 	}
-	c.refusedTips, c.isSenderRefused = make(map[int]int64), make(map[common.Address]bool)
+	c.refusedTips, c.isHeavy, c.isRepetition = make(map[int]int64), make(map[common.Address]bool), make(map[request]bool)
 	for _, a := range p.table.accounts {
 		if a.hasSubmission() {
 			p.ageSubmissions(a, elapsed)
@@ -113,14 +128,18 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
 		round := getRound(p.estimator.getUsage(a.address) + cost + waitingCost)
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}
-	if oldestAge >= maxQueueAge || oldestAge >= maxHeavySenderAge && cost+waitingCost >= p.capacity.BlockInterval {
-		c.isSenderRefused[a.address] = true
+	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxHeavySenderAge {
+		c.isHeavy[a.address] = isHeavy
 	}
 }
 
 // checkCongestion refuses a transaction that would follow an old submission in both lists. It needs no sender, so an
 // overload takes little CPU time from execution.
-func (p *Pool) checkCongestion(o *offer, tip int64) error {
+func (p *Pool) checkCongestion(next request, o *offer, tip int64) error {
+	if p.congestion.isRepetition[next] {
+		p.congestion.addRefusal(next)
+		return errSenderCongested
+	}
 	ownRound := getRound(p.capacity.ComputeCost(p.estimator.estimateUse(common.Address{}, o).Work.Work))
 	for round, refusedTip := range p.congestion.refusedTips {
 		if round <= ownRound && tip <= refusedTip {
@@ -131,12 +150,24 @@ func (p *Pool) checkCongestion(o *offer, tip int64) error {
 }
 
 // checkSenderCongestion admits a replacement and a missing nonce, which shorten the sender's wait.
-func (p *Pool) checkSenderCongestion(candidate *Entry) error {
-	a := p.table.accountByAddress[candidate.Sender]
-	if a != nil && p.congestion.isSenderRefused[a.address] && candidate.nonce > a.entries[len(a.entries)-1].nonce {
-		return errSenderCongested
+func (p *Pool) checkSenderCongestion(client Client, candidate *Entry) error {
+	isHeavy, isRefused := p.congestion.isHeavy[candidate.Sender]
+	if a := p.table.accountByAddress[candidate.Sender]; !isRefused || a == nil || candidate.nonce <= a.entries[len(a.entries)-1].nonce {
+		return nil
 	}
-	return nil
+	if isHeavy {
+		p.congestion.addRefusal(newRequest(client, &candidate.offer, candidate.nonce))
+	}
+	return errSenderCongested
+}
+
+// addRefusal lets a bot that keeps sending cost about one sender recovery in each block.
+func (c *congestion) addRefusal(refused request) {
+	if len(c.isRepetition) < maxLocalWeight {
+		c.isRepetition[refused] = true
+		refused.nonce++
+		c.isRepetition[refused] = true
+	}
 }
 
 // GetCompetingTip returns nil while blocks have room. Otherwise it returns the lowest tip of the better-paying half of

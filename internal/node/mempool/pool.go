@@ -195,5 +195,5 @@ type Status struct {
 func (p *Pool) GetStatus() Status {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: len(p.congestion.isSenderRefused) > 0}
+	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: len(p.congestion.isHeavy) > 0}
 }

@@ -91,7 +91,7 @@ func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submissio
 	if _, err := p.syncHead(); err != nil {
 		return nil, err
 	}
-	tip, err := p.checkUnrecovered(raw)
+	tip, err := p.checkUnrecovered(client, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -104,14 +104,14 @@ func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submissio
 		return nil, err
 	}
 	err = p.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]SenderState) (err error) {
-		submission, err = p.admitLocal(candidate, senders[candidate.Sender])
+		submission, err = p.admitLocal(client, candidate, senders[candidate.Sender])
 		return err
 	})
 	return submission, err
 }
 
 // checkUnrecovered applies the checks that need no sender, and returns the effective tip.
-func (p *Pool) checkUnrecovered(raw []byte) (tip int64, err error) {
+func (p *Pool) checkUnrecovered(client Client, raw []byte) (tip int64, err error) {
 	var unsigned types.Transaction
 	if err := unsigned.UnmarshalBinary(raw); err != nil {
 		return 0, errkind.Invalidf("decode transaction: %w", err)
@@ -123,5 +123,5 @@ func (p *Pool) checkUnrecovered(raw []byte) (tip int64, err error) {
 	if tip < 0 || p.table.findEncoding(raw) != nil { // The former is refused for its fee cap.
 		return tip, nil
 	}
-	return tip, p.checkCongestion(&offered, tip)
+	return tip, p.checkCongestion(newRequest(client, &offered, unsigned.Nonce()), &offered, tip)
 }
