@@ -26,6 +26,8 @@ const (
 	validatorCount = 16
 	self, origin   = 1, 2
 	ordinaryTip    = 1000
+	// relayLeadBlocks is the distance from the last block before a relay to the first one that counts.
+	relayLeadBlocks = 3
 )
 
 type sentMessage struct {

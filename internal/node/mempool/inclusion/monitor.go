@@ -9,6 +9,7 @@
 // Invariants:
 //   - A wait counts only blocks that were proposed after the relay could have reached the current leader.
 //   - A block counts only if the transaction and its sender's lower nonces were valid from the block's acknowledged height on.
+//   - A block counts only if it acknowledges the payloads of all earlier leaders.
 //   - No clock adds to a wait, so a validator's own pause or execution lag causes no complaint.
 package inclusion
 
@@ -168,6 +169,7 @@ func (m *Monitor) followLeader(now time.Time) {
 		return
 	}
 	m.leaders, m.leaderChangedAt, m.nextUpdateAt = slices.Clone(leaders), now, now
+	m.witnessed.inheritedHeight = m.getKnownHeight()
 	clear(m.reports)
 	for _, sender := range m.witnessed.senders {
 		sender.restartWaits(0)
@@ -198,6 +200,11 @@ func (m *Monitor) followChain(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// getKnownHeight returns the highest height that this validator knows to be proposed.
+func (m *Monitor) getKnownHeight() protocol.Height {
+	return max(protocol.Height(m.proposedHeight.Load()), m.config.GetNetworkHeight(), m.environment.Chain.Head().Load().Height())
 }
 
 func (m *Monitor) isValidator(index quorum.ValidatorIndex) bool { return int(index) < len(m.origins) }

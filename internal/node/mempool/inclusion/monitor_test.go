@@ -138,6 +138,18 @@ func TestNewLeaderGetsTheRelaysButNotTheWaits(t *testing.T) {
 	require.Equal(t, relayLeadTime+blockInterval, h.GetWait())
 }
 
+func TestBlockCountsOnlyIfItAcknowledgesThePayloadsOfEarlierLeaders(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	h.addEmptyBlocks(10)
+	h.leader, h.acknowledgementLag = 5, 10
+	h.runTick()
+	h.addEmptyBlocks(9)
+	require.Zero(t, h.GetWait())
+	h.addEmptyBlocks(1)
+	require.Positive(t, h.GetWait())
+}
+
 func TestRelayIsRepeatedWhileTheLeaderIsExcused(t *testing.T) {
 	h := newHarness(t)
 	h.declareLate(spec{})

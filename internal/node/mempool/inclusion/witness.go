@@ -25,6 +25,8 @@ const (
 	maxLateMessageRate = 512
 	// batchInterval is the least time between two relays of a witness, and between two late batches of an entry node.
 	batchInterval = 150 * time.Millisecond
+	// relayTimeout covers the way of a proposal to a witness, and the way of a relay into the leader's pool.
+	relayTimeout = 200 * time.Millisecond
 	// A relay is repeated every relayRepeatInterval, because a message can be lost and the leader's copy expires.
 	relayRepeatInterval = 2 * time.Second
 	// The state of a sender without a wait is read at every stateReadBlocks-th block, for changes that blocks do not show.
@@ -129,7 +131,8 @@ func (m *Monitor) mayRelay(now time.Time) bool {
 // relayTransactions sends the valid transactions that the leader has not had lately, and starts their waits.
 func (m *Monitor) relayTransactions(now time.Time) {
 	m.witnessed.hasAdditions = false
-	knownHeight := max(protocol.Height(m.proposedHeight.Load()), m.config.GetNetworkHeight(), m.head.Height())
+	// The leader may be about to propose the next block, and proposes more during relayTimeout.
+	firstHeight := m.getKnownHeight() + 1 + protocol.Height((relayTimeout+m.capacity.BlockInterval-1)/m.capacity.BlockInterval)
 	var items [][]byte
 	for _, sender := range m.witnessed.senders {
 		for _, t := range sender.transactions {
@@ -138,7 +141,7 @@ func (m *Monitor) relayTransactions(now time.Time) {
 			} else if t.firstHeight == 0 || now.Sub(t.relayedAt) >= relayRepeatInterval {
 				items, t.relayedAt, m.relayedAt = append(items, t.Raw), now, now
 				if t.firstHeight == 0 {
-					t.firstHeight = knownHeight + relayLeadBlocks
+					t.firstHeight = firstHeight
 				}
 			}
 		}

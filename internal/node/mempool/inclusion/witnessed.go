@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	// relayLeadBlocks is the distance from the highest block that a witness knew at its relay to the first one that counts.
-	relayLeadBlocks = 3
-	// relayLeadTime is what those blocks add to a wait that is not zero, so that it compares with the wait of a pin.
+	// relayLeadTime is what the blocks before the first counted one add to a wait that is not zero, so that it compares with the wait of a pin.
 	relayLeadTime = 300 * time.Millisecond
 	// witnessedLifetime runs from the last late batch with a transaction. One with a wait does not expire.
 	witnessedLifetime = 10 * time.Second
@@ -90,6 +88,9 @@ type witnessedSet struct {
 	byAddress map[common.Address]*witnessedSender
 	// byEncoding saves the sender recovery of a transaction that is declared late again.
 	byEncoding map[string]*witnessedTransaction
+	// inheritedHeight is the highest height that an earlier leader may have proposed. Such a payload may hold any
+	// transaction behind work that the current leader cannot estimate, so a block counts only if it acknowledges that height.
+	inheritedHeight protocol.Height
 	// hasAdditions is set by a new transaction, until the next relay.
 	hasAdditions bool
 }
@@ -151,7 +152,7 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 	for _, sender := range w.senders {
 		sender.updateValidity(height-1, baseFee, isRestricted)
 		for _, t := range sender.transactions {
-			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= t.validHeight {
+			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= max(t.validHeight, w.inheritedHeight) {
 				t.addBlock(facts, t.tip)
 			}
 		}

@@ -123,7 +123,7 @@ func (s *selection) addEntries(next request, expected *forecast, addsLate bool) 
 			return
 		}
 		fitsEstimates := !s.isLimited && meter.IsWithinLimits(c.Estimate) || addsLate && view.IsLate(c.Entry)
-		isPredictable := !expected.getSender(c.Sender).IsUncertain && (!next.requiresAuthorities || !c.HasUnrecoveredAuthorities() || view.IsLate(c.Entry))
+		isPredictable := view.IsLate(c.Entry) || !expected.getSender(c.Sender).IsUncertain && (!next.requiresAuthorities || !c.HasUnrecoveredAuthorities())
 		if !fitsEstimates || !isPredictable || uint64(s.byteCount+len(c.Raw)) > capacity.Limits.TransactionBytes {
 			schedule.RemoveSender(c)
 			continue
