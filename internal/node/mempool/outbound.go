@@ -88,6 +88,8 @@ type Waiting struct {
 	// Tip is the lowest effective tip of the transaction and its waiting predecessors.
 	Tip        int64
 	AdmittedAt time.Time
+	// Cost is the estimated work, as the time in which it accrues.
+	Cost time.Duration
 }
 
 // ListWaiting returns the executable submissions that no payload holds, or that a block has held without executing them.
@@ -108,7 +110,9 @@ func (p *Pool) ListWaiting(minAge time.Duration) (waiting []Waiting) {
 		}
 		if isSenderDue[next.account] || isDue(next.Entry) {
 			isSenderDue[next.account] = true
-			waiting = append(waiting, Waiting{Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt})
+			waiting = append(waiting, Waiting{
+				Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt, Cost: p.capacity.ComputeCost(next.Estimate.Work.Work),
+			})
 		}
 	})
 	return waiting

@@ -21,6 +21,8 @@ const (
 	witnessCount, minWitnessCount = 8, 3
 	// witnessTimeout is the time after which a late submission goes to further witnesses, and the oldest to all validators.
 	witnessTimeout = 500 * time.Millisecond
+	// maxWindowShares keeps the share of an entry node large enough for one busy sender.
+	maxWindowShares = 8
 	// broadcastInterval is the least time between two messages of an entry node to all validators.
 	broadcastInterval = time.Second
 )
@@ -38,7 +40,7 @@ func (m *Monitor) estimateWait(submission mempool.Waiting) time.Duration {
 	var estimate counters
 	since := slices.MaxFunc([]time.Time{submission.AdmittedAt, m.leaderChangedAt}, time.Time.Compare).Add(proposalTimeout)
 	for _, block := range m.recentBlocks {
-		if !block.observedAt.Before(since) {
+		if !block.observedAt.Before(since) && block.acknowledgedHeight >= m.witnessed.inheritedHeight {
 			estimate.addBlock(block, submission.Tip)
 		}
 	}
@@ -75,13 +77,17 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 	}
 }
 
-// listWaiting returns as much of Pool.ListWaiting as a witness has room for.
+// listWaiting returns the start of Pool.ListWaiting: as much as a witness has room for, and about this node's share of two
+// windows. The leader could execute no more than that soon, so further relays would only add to an overload.
 func (m *Monitor) listWaiting(minAge time.Duration) []mempool.Waiting {
 	waiting, remainingWeight := m.pool.ListWaiting(minAge), computeLateLimit(len(m.origins))
+	remainingCost := 2 * m.capacity.Window / time.Duration(min(len(m.origins), maxWindowShares))
 	for index, submission := range waiting {
-		if remainingWeight -= mempool.ComputeWeight(submission.Raw); remainingWeight < 0 {
+		remainingWeight -= mempool.ComputeWeight(submission.Raw)
+		if remainingWeight < 0 || remainingCost <= 0 {
 			return waiting[:index]
 		}
+		remainingCost -= submission.Cost
 	}
 	return waiting
 }
