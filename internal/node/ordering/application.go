@@ -78,6 +78,9 @@ type Application struct {
 	GetPendingChange func() *protocol.SignedChange
 	// GetAcknowledgement returns the highest checkpoint with f+1 votes of the epoch, or the zero value.
 	GetAcknowledgement func() protocol.CertifiedCheckpoint
+	// IsFollower means that every verified payload is finalized. Its voters have checked the signature of its acknowledgement,
+	// which would cost a follower that catches up more than the rest of a small block.
+	IsFollower bool
 
 	// verifiedHashes holds recent payloads that this node built or verified, by height modulo its length.
 	verifiedHashes [16]atomic.Pointer[common.Hash]
@@ -139,6 +142,11 @@ func (a *Application) VerifyPayload(_ context.Context, parentEncoding, encoding 
 	}
 	if err := checkLimits(a.Network.Limits, &sealed.Payload); err != nil {
 		return err
+	}
+	if !a.IsFollower {
+		if err := verifyAcknowledgement(a.Network, &sealed.Payload); err != nil {
+			return err
+		}
 	}
 	if err := a.Pins.VerifyPin(parent.PayloadHeader, &sealed.Payload); err != nil {
 		return err

@@ -7,13 +7,13 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// CheckChild is CheckHeader for any payload of the epoch of network, with or without a change. It also verifies the acknowledgement.
+// CheckChild is CheckHeader for any payload of the epoch of network, with or without a change.
 func CheckChild(network *protocol.Network, parent, payload *protocol.SealedPayload) error {
 	if payload.Change == nil {
 		if err := CheckHeader(parent, payload.PayloadHeader); err != nil {
 			return err
 		}
-		return checkWindowFields(network, parent, &payload.Payload)
+		return checkWindowFields(parent, &payload.Payload)
 	}
 	if expected := parent.NewLastChild(max(payload.Timestamp, parent.Timestamp+1), payload.Change).Seal(); payload.Hash != expected.Hash {
 		return errkind.Invalidf("payload %d has a change, expected no other content and the header %+v", payload.Height, expected.PayloadHeader)

@@ -24,8 +24,8 @@ func CheckHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader) 
 	return nil
 }
 
-// checkWindowFields checks the fields of protocol.Rules.HasWindow in a payload without a change.
-func checkWindowFields(network *protocol.Network, parent *protocol.SealedPayload, payload *protocol.Payload) error {
+// checkWindowFields checks the fields of protocol.Rules.HasWindow in a payload without a change, apart from the signature.
+func checkWindowFields(parent *protocol.SealedPayload, payload *protocol.Payload) error {
 	if payload.RulesVersion < protocol.MinWindowRulesVersion {
 		if payload.AcknowledgedHeight != 0 || payload.Acknowledgement != nil || payload.TurnCount != 0 {
 			return errkind.Invalidf("payload %d has an acknowledgement or a turn list, which rules version %d lacks", payload.Height, payload.RulesVersion)
@@ -42,6 +42,15 @@ func checkWindowFields(network *protocol.Network, parent *protocol.SealedPayload
 	if proof.Height != payload.AcknowledgedHeight || proof.Height <= inheritedHeight || proof.Height > parent.Height {
 		return errkind.Invalidf("payload %d acknowledges height %d with a certificate for height %d, expected equal heights in %d..%d",
 			payload.Height, payload.AcknowledgedHeight, proof.Height, inheritedHeight+1, parent.Height)
+	}
+	return nil
+}
+
+// verifyAcknowledgement costs one pairing check if payload raises the acknowledged height.
+func verifyAcknowledgement(network *protocol.Network, payload *protocol.Payload) error {
+	proof := payload.Acknowledgement
+	if proof == nil {
+		return nil
 	}
 	if err := network.ValidatorSet.VerifyCertificate(proof.Statement(), proof.Certificate, network.ValidatorSet.WeakQuorum()); err != nil {
 		return fmt.Errorf("the acknowledgement in payload %d: %w", payload.Height, err)

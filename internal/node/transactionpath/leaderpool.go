@@ -156,7 +156,7 @@ func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	application := &ordering.Application{
 		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: p, Executor: epoch.Executor,
 		Now: epoch.GetNetworkTime, ObserveProposal: duties.ObserveProposal, GetPendingChange: epoch.Changes.GetPendingChange,
-		GetAcknowledgement: epoch.Acknowledgements.GetAcknowledgement,
+		GetAcknowledgement: epoch.Acknowledgements.GetAcknowledgement, IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
 }
