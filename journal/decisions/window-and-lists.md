@@ -38,7 +38,7 @@ Workers decode and run entries ahead in proportion to the lengths of the lists. 
 ## Full blocks while execution is stalled
 
 "Every full block raises the base fee" has a case that the review missed. If fewer than f+1 validators can execute, for example while they fetch the blocks of a deep reorg, the window closes and every later block is full and empty.
-Five minutes of that would multiply the fee by 2^30. So the fee stays constant for a full block that is over eight windows above its acknowledged height. A stall then raises it by at most 39% (4.8 s).
+Five minutes of that would multiply the fee by 2^30. So the fee stays constant for a full block that is over eight windows above its acknowledged height. A stall then raises it by about 39% (4.8 s).
 A lying leader cannot reach that lag, because the latest acknowledgement is a duty.
 
 ## Defaults
