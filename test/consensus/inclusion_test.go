@@ -69,7 +69,7 @@ var delayingLies = map[string]struct {
 	lie        simulation.PoolLie
 	firstDelay time.Duration
 }{
-	"delay":  {simulation.DelayTransactions, 500 * time.Millisecond},
+	"delay":  {simulation.DelayTransactions, 400 * time.Millisecond},
 	"relays": {simulation.DelayRelays, 200 * time.Millisecond},
 	"few":    {simulation.ServeFewValidators, 300 * time.Millisecond},
 }
