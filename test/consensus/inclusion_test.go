@@ -10,7 +10,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/simulation"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const missionRate = 3000
@@ -103,9 +102,7 @@ func TestDelayingLeaderCostsEachValidatorLittle(t *testing.T) {
 	m := measureInclusion(t, s, "onset", 3*time.Second)
 	require.Zero(t, m.RefusedCount+m.TermChangeCount)
 	require.Less(t, m.P99, 1500*time.Millisecond)
-	knownbug.ExpectFailure(t, "messages of the busiest voter", func(t testing.TB) {
-		require.Less(t, m.VoterCost.MessageCount, 400, "messages of the busiest voter")
-	})
+	require.Less(t, m.VoterCost.MessageCount, 400, "messages of the busiest voter")
 	require.Less(t, m.VoterCost.RecoveryCount, missionRate/4)
 }
 
