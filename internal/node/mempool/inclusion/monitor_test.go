@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -106,6 +108,19 @@ func TestLossOfFundsEndsAWait(t *testing.T) {
 	h.ledger.IsUnfunded[mempooltest.GetAddress(0)] = true
 	h.addEmptyBlocks(1)
 	require.Zero(t, h.GetWait())
+}
+
+func TestSenderThatIsDrainedWithinEachBlockCannotFrameTheLeader(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	for range 20 {
+		h.executeBlock()
+		h.chain.Head().Load().Skipped = []execution.SkippedTransaction{{Sender: mempooltest.GetAddress(0), Reason: core.ErrInsufficientFunds}}
+		h.runTick()
+		require.Zero(t, h.GetWait())
+	}
+	h.addEmptyBlocks(10)
+	require.Greater(t, h.GetWait(), leadership.InclusionDeadline)
 }
 
 func TestPauseOrExecutionLagOfAWitnessIsNoWait(t *testing.T) {

@@ -157,6 +157,14 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 			}
 		}
 	}
+	// An earlier transaction of the block can drain a delegated sender, which no leader can foresee.
+	for _, skipped := range block.Skipped {
+		if sender := w.byAddress[skipped.Sender]; sender != nil && sender.IsDelegated && mempool.IsBalanceError(skipped.Reason) {
+			if position, isFound := sender.findNonce(skipped.Nonce); isFound {
+				sender.restartWaits(position)
+			}
+		}
+	}
 	for index, executed := range block.Transactions() {
 		if sender := w.byAddress[block.Senders[index]]; sender != nil {
 			if position, isFound := sender.findNonce(executed.Nonce()); isFound && sender.transactions[position].Hash() != executed.Hash() {
