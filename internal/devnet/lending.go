@@ -116,7 +116,8 @@ func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Dire
 		History:        powsim.HistoryConfig{Seed: config.SimulatorSeed, UnspentOutputCount: config.UnspentOutputCount},
 		ExternalPeers:  config.ExternalPeers,
 		EditGenesis: func(genesis *protocol.Genesis, _ *powsim.History) error {
-			genesis.Accounts, genesis.Limits = accounts, genesis.Limits.ApplyEdits(config.Limits)
+			genesis.Accounts = accounts
+			genesis.SetLimits(config.Limits)
 			return nil
 		},
 	})

@@ -17,6 +17,8 @@ const (
 	minDefaultWindow       = 600 * time.Millisecond
 	// defaultTransactionBytes lets a relay send its shard of a payload to 150 validators in about 90 ms at 1 Gbit/s.
 	defaultTransactionBytes = 1536 << 10
+	// maxDefaultTransactionBytes bounds the default at longer block intervals.
+	maxDefaultTransactionBytes = 4 << 20
 	// maxDurationIntervals bounds the duration of a block, and the budget, in block intervals.
 	maxDurationIntervals = 2
 	// maxBudgetComponent keeps the fields of a WorkReport within 32 bits.

@@ -81,3 +81,14 @@ func TestPayloadWithListsAndAnAcknowledgementHasOneEncoding(t *testing.T) {
 		require.ErrorContains(t, err, "canonical encoding")
 	}
 }
+
+func TestDefaultByteLimitOfAGenesisGrowsWithItsBlockInterval(t *testing.T) {
+	for edits, expectedBytes := range map[protocol.BlockLimits]uint64{
+		{}: 1536 << 10, {BlockIntervalMilliseconds: 20}: 1536 << 10, {BlockIntervalMilliseconds: 200}: 3 << 20, {BlockIntervalMilliseconds: 2000}: 4 << 20,
+		{BlockIntervalMilliseconds: 2000, TransactionBytes: 1 << 20}: 1 << 20,
+	} {
+		network := protocoltest.NewFixture(t, 1, func(genesis *protocol.Genesis) { genesis.SetLimits(edits) }).Network
+		require.Equal(t, expectedBytes, network.Limits.TransactionBytes)
+		require.Equal(t, edits.BlockIntervalMilliseconds, network.Limits.BlockIntervalMilliseconds)
+	}
+}

@@ -94,6 +94,13 @@ func NewGenesis(chainID uint64, timestamp Timestamp, network bitcoin.Network, pi
 	return genesis
 }
 
+// SetLimits applies edits to the default limits. A longer block interval leaves relays more time, so the default limit on bytes grows with it.
+func (g *Genesis) SetLimits(edits BlockLimits) {
+	scaledBytes := defaultTransactionBytes * edits.BlockIntervalMilliseconds / uint64(DefaultBlockInterval.Milliseconds())
+	g.Limits.TransactionBytes = min(max(scaledBytes, defaultTransactionBytes), maxDefaultTransactionBytes)
+	g.Limits = g.Limits.ApplyEdits(edits)
+}
+
 // IsDevnet reports whether keys that are not secret may be used on the network.
 func (g *Genesis) IsDevnet() bool {
 	return g.ChainID == DevnetChainID && g.External.Network != bitcoin.Mainnet

@@ -213,12 +213,13 @@ func exchangeValidators(t *testing.T, remaining []*operator, leaving, joining *o
 		require.NoError(t, os.WriteFile(joining.joinPath(name), []byte(proposer.readFile(name)), 0o600))
 	}
 	joining.startNode()
-	change := proposer.proposeChange("--add", joining.joinPath("validator.json"), "--remove", "dave", "--gas-limit", "900000000")
+	change := proposer.proposeChange("--add", joining.joinPath("validator.json"), "--remove", "dave", "--gas-limit", "900000000",
+		"--block-interval", "150ms", "--serial-work-rate", "50000")
 	proposer.waitForCheck(change, `Ready +4 of 4`)
 	change.addSignatures(remaining...)
 	proposer.runNetworkCommand(change.listSubmitArguments()...)
 	require.Equal(t, []int{3, -1}, []int{joining.waitForEpoch(2).ValidatorIndex, leaving.waitForEpoch(2).ValidatorIndex})
-	require.Regexp(t, `Epoch +2,(?s).*`+change.hash+`.*3 +erin`, leaving.runNetworkCommand("show"))
+	require.Regexp(t, `Epoch +2,(?s).*`+change.hash+`.*Block interval +150 ms\nWindow +900 ms\n.*Serial work rate +50000 per ms.*3 +erin`, leaving.runNetworkCommand("show"))
 	require.Contains(t, joining.waitForPage(joining.metricsAddress+"/metrics", http.StatusOK), "\npinchain_epoch 2\n")
 	require.Regexp(t, `"epoch":2,.*"name":"erin"`, joining.waitForPage(joining.rpcAddress+"/api/overview", http.StatusOK))
 	require.Contains(t, proposer.runFailingNetworkCommand("submit", withoutQuorum.path, change.signaturePaths[0]), "superseded")

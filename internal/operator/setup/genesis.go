@@ -68,7 +68,8 @@ func CreateNetwork(ctx context.Context, options NetworkOptions) (*protocol.Netwo
 		return nil, nil, err
 	}
 	genesis.External.SetPin(pin)
-	genesis.Accounts, genesis.Limits = accounts, genesis.Limits.ApplyEdits(options.Limits)
+	genesis.Accounts = accounts
+	genesis.SetLimits(options.Limits)
 	network, err := protocol.NewNetwork(genesis)
 	if err != nil {
 		return nil, nil, err

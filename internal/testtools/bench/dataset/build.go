@@ -65,8 +65,10 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 				deposits[index].Outpoint = history.PaymentOutpoints[index].Outpoint
 			}
 			genesis.Timestamp = protocol.Timestamp(genesisTime.UnixMilli())
-			genesis.Limits.BlockIntervalMilliseconds = uint64(d.Config.BlockInterval.Milliseconds())
-			genesis.Limits.WindowMilliseconds, d.HasEpochInterval = uint64(d.Config.Window.Milliseconds()), true
+			genesis.SetLimits(protocol.BlockLimits{
+				BlockIntervalMilliseconds: uint64(d.Config.BlockInterval.Milliseconds()), WindowMilliseconds: uint64(d.Config.Window.Milliseconds()),
+			})
+			d.HasEpochInterval = true
 			if err := d.writeEmptyGeneses(*genesis, history); err != nil {
 				return err
 			}

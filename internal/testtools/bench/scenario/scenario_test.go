@@ -64,6 +64,14 @@ func TestAssignmentsOverrideTheFile(t *testing.T) {
 	require.Equal(t, map[string]any{"cache": map[string]any{"state_mib": int64(64)}}, s.Node)
 }
 
+func TestBlockIntervalOfTheNodesBecomesThatOfTheGenesis(t *testing.T) {
+	for assignment, expected := range map[string]time.Duration{
+		"node.consensus.block_interval=1s": time.Second, "dataset.block_interval=40ms": 40 * time.Millisecond, "node.consensus.block_interval=100ms": 0,
+	} {
+		require.Equal(t, expected, scenariotest.ParseScenario(t, phasedScenario, assignment).Dataset.BlockInterval.Duration, assignment)
+	}
+}
+
 func TestInvalidValuesAreNamed(t *testing.T) {
 	path := scenariotest.WriteFile(t, phasedScenario)
 	for assignment, expectedError := range map[string]string{
