@@ -11,6 +11,8 @@ type WorkRates struct {
 	Authorization Work
 	// DiscountedGas is the plain gas of a transaction that counts half. Short transactions are mostly cheap opcodes.
 	DiscountedGas int64
+	// Opcodes replaces the constant gas of the opcodes that it names.
+	Opcodes []OpcodeRate
 	// Frame, BalanceRead and WordWrite are added to the gas of a call or creation, of reading a balance, and of SSTORE or TSTORE.
 	Frame, BalanceRead, WordWrite int64
 	// SlotAccess applies to each SLOAD and SSTORE, and ColdSlot and ColdAccount as defined by EIP-2929.
@@ -43,6 +45,13 @@ type WorkRates struct {
 	// MaxParallelPrecompileCall is the work of one standard precompile call beyond which its whole transaction is serial work.
 	// The call cannot be interrupted, so it must not start in a run that may be discarded.
 	MaxParallelPrecompileCall int64
+}
+
+// OpcodeRate is the work of each of some opcodes, in hundredths of a unit. A frame that halts exceptionally pays the larger of
+// this and the constant gas.
+type OpcodeRate struct {
+	Hundredths int64
+	Names      []string
 }
 
 var version2Rates = WorkRates{

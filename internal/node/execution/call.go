@@ -11,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/tracing"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -131,14 +130,6 @@ func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
 	if err != nil {
 		return nil, &CallError{err}
 	}
-	code, err := s.GetCode(call.From)
-	if err != nil {
-		return nil, err
-	}
-	// The check loads the code of a delegated sender, which is metered work. It would refuse any other sender with code.
-	if _, isDelegated := types.ParseDelegation(code); !isDelegated {
-		message = message.SkipEOACheck()
-	}
 	view, err := s.processor.views.GetView(s.header.Payload.Pin.Hash)
 	if err != nil {
 		return nil, fmt.Errorf("view at the pin of block %d: %w", s.header.Payload.Height, err)
@@ -154,22 +145,28 @@ func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.Exe
 
 // simulateMessage runs message for a client, outside the execution of a block. tracer may be nil.
 func (e environment) simulateMessage(ctx context.Context, overlay *state.Overlay, message *core.Message, tracer *tracing.Hooks) (*core.ExecutionResult, error) {
+	e.isSimulation = true
 	machine := e.newMachine(ctx, overlay)
 	defer machine.releaseResources()
-	if machine.Config.Tracer = tracer; tracer != nil && tracer.OnLog != nil {
-		machine.StateDB = logTracingStateDB{machine.StateDB, tracer.OnLog}
+	if machine.announceLongWork(ctx, message); ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
-	if message.GasPrice.IsZero() {
-		machine.Context.BaseFee = new(big.Int)
+	var (
+		result    core.ExecutionResult
+		rejection error
+	)
+	if tracer == nil {
+		result, _, rejection = machine.ApplyMessage(message, message.GasLimit)
+	} else {
+		result, _, rejection = machine.TraceMessage(ctx, *message, message.GasLimit, tracer)
 	}
-	result, rejection := machine.applyInterruptibly(ctx, message)
 	if err := machine.checkResults(); err != nil {
 		return nil, err
 	}
 	if rejection != nil {
 		return nil, &CallError{rejection}
 	}
-	return result, nil
+	return &result, nil
 }
 
 // searchGasLimit bisects the gas limits up to sufficient, with which the message consumed peakGas
@@ -225,7 +222,7 @@ func convertCall(call ethereum.CallMsg, baseFee *big.Int) (*core.Message, error)
 	if isOverflow || gasPrice.Gt(feeCap) {
 		gasPrice = feeCap
 	}
-	message := &core.Message{
+	return &core.Message{
 		From:                  call.From,
 		To:                    call.To,
 		Value:                 value,
@@ -236,8 +233,7 @@ func convertCall(call ethereum.CallMsg, baseFee *big.Int) (*core.Message, error)
 		Data:                  call.Data,
 		AccessList:            call.AccessList,
 		SetCodeAuthorizations: call.AuthorizationList,
-	}
-	return message.SkipNonceCheck().SkipGasLimitCapCheck(), nil
+	}, nil
 }
 
 // convertAmount treats a nil amount as zero.

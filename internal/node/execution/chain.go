@@ -18,10 +18,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/node/execution/interpreter"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/platform/process"
@@ -140,7 +140,7 @@ func Open(config Config) (*Chain, error) {
 			transactions:     config.Transactions,
 			views:            config.Views,
 			threadCount:      config.countThreads(),
-			jumpDests:        core.NewJumpDestCache(),
+			programs:         interpreter.NewProgramCache(),
 			observeExecution: config.ObserveExecution,
 			traceQuery:       config.TraceQuery,
 			unpaidRuns:       newUnpaidRunLimiter(),

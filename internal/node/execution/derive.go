@@ -10,11 +10,11 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
+	"github.com/pinchain/pinchain/internal/node/execution/interpreter"
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -27,7 +27,7 @@ type processor struct {
 	transactions *TransactionCache
 	views        Views
 	threadCount  int
-	jumpDests    vm.JumpDestCache
+	programs     *interpreter.ProgramCache
 	traceQuery   func(common.Hash, precompile.Call)
 	unpaidRuns   *unpaidRunLimiter
 	// observeExecution may be nil.
@@ -37,7 +37,7 @@ type processor struct {
 }
 
 func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view bitcoin.View) environment {
-	return environment{rules: rules, chainConfig: p.chainConfig, jumpDests: p.jumpDests, header: header, view: view, spentWindow: p.network.External.SpentWindow}
+	return environment{rules: rules, chainConfig: p.chainConfig, programs: p.programs, header: header, view: view, spentWindow: p.network.External.SpentWindow}
 }
 
 // newHeader returns the header fields that payload determines by itself.

@@ -127,13 +127,6 @@ func (e environment) traceMessage(ctx context.Context, overlay *state.Overlay, m
 			hooks.OnEnter(depth, opcode, caller, callee, input, gas, value)
 		}
 	}
-	// A tracer can make an opcode arbitrarily slow, so gas does not bound the time between two jumps.
-	inner.OnOpcode = func(programCounter uint64, opcode byte, gas, cost uint64, scope tracing.OpContext, returnData []byte, depth int, err error) {
-		interruptIfDone(ctx)
-		if hooks.OnOpcode != nil {
-			hooks.OnOpcode(programCounter, opcode, gas, cost, scope, returnData, depth, err)
-		}
-	}
 	inner.OnExit = func(depth int, output []byte, gasUsed uint64, err error, isReverted bool) {
 		if isReverted {
 			logIndex = entryLogIndexes[depth]
@@ -161,14 +154,4 @@ func describeMessage(message *core.Message) *types.Transaction {
 		return types.NewTx(&types.LegacyTx{Gas: message.GasLimit})
 	}
 	return types.NewTx(&types.SetCodeTx{Gas: message.GasLimit, To: *message.To, AuthList: message.SetCodeAuthorizations})
-}
-
-type logTracingStateDB struct {
-	vm.StateDB
-	onLog tracing.LogHook
-}
-
-func (s logTracingStateDB) AddLog(log *types.Log) {
-	s.StateDB.AddLog(log)
-	s.onLog(log)
 }

@@ -41,14 +41,12 @@ func (a timeAllowance) addCharge(duration time.Duration) {
 type unpaidRunLimiter struct {
 	// excessTime counts unpaid runs beyond the duration of their block's paid runs. While it is exhausted,
 	// a block suspends optimistic runs until it requires one.
-	excessTime timeAllowance
-	// overrunTime counts runs after the end of their block. While it is exhausted, runs check for cancellation at each opcode.
-	overrunTime      timeAllowance
+	excessTime       timeAllowance
 	lastRequiredTime atomic.Pointer[time.Time]
 }
 
 func newUnpaidRunLimiter() *unpaidRunLimiter {
-	limiter := &unpaidRunLimiter{excessTime: newTimeAllowance(), overrunTime: newTimeAllowance()}
+	limiter := &unpaidRunLimiter{excessTime: newTimeAllowance()}
 	limiter.lastRequiredTime.Store(new(time.Time))
 	return limiter
 }

@@ -1,14 +1,16 @@
-// Package meter counts the work of a transaction on an unmodified EVM, and charges for it.
+// Package meter counts the work of a transaction, and charges for it.
 //
-// A tracer would slow every opcode, so the meter observes only what leaves the interpreter: calls of the state
-// database and of precompiles. For those it replaces gas by the rates of protocol.WorkRates. All other gas is work
-// of the same amount. The count depends only on the transaction's execution, never on a cache or a schedule.
+// An interpreter accesses the state through the meter, and reports its hashes, precompile calls and priced opcodes. For those
+// the meter replaces gas by the rates of protocol.WorkRates. All other gas is work of the same amount. The count depends
+// only on the transaction's execution, never on a cache, a schedule or the interpreter.
 package meter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
@@ -24,17 +26,21 @@ import (
 // ErrOutOfWork is the failure of a transaction whose work exceeds its gas limit, or protocol.WorkRates.MaxSurcharge.
 var ErrOutOfWork = fmt.Errorf("%w: the metered work exceeds the gas limit or the maximum surcharge", vm.ErrOutOfGas)
 
-// Meter is the vm.StateDB of one EVM. It is not safe for concurrent use.
+// unmeteredRates apply to rules without a meter.
+var unmeteredRates = protocol.WorkRates{CodeBytesPerUnit: math.MaxInt64}
+
+// Meter is the vm.StateDB of one interpreter. Apart from Cancel, it is not safe for concurrent use.
 type Meter struct {
 	*state.Overlay
-	rates *protocol.WorkRates
-	evm   *vm.EVM
-	// loadedContracts has the accounts whose code is in counts.codeBytes.
-	loadedContracts map[common.Address]struct{}
+	// IsOptimistic makes the meter cancel itself before a long precompile call, which nothing could interrupt.
+	IsOptimistic bool
+	// ObservePrecompileCall, if set, precedes each run of a standard precompile. It may call Cancel to prevent that.
+	ObservePrecompileCall func(gas uint64)
+
+	rates      *protocol.WorkRates
+	isCanceled atomic.Bool
 	// balance is the result of GetBalance.
 	balance uint256.Int
-	// isOptimistic is set by PrepareOptimisticRun.
-	isOptimistic bool
 	counts
 }
 
@@ -49,6 +55,8 @@ type counts struct {
 	replacedGas int64
 	// confirmedGas is the value of replacedGas after the last failed frame.
 	confirmedGas int64
+	// discountHundredths is the amount by which the work of opcodes is below their gas.
+	discountHundredths int64
 	// keccakGas is that of KECCAK256, the only plain gas that is known during the transaction.
 	keccakGas        int64
 	codeBytes        int64
@@ -60,49 +68,50 @@ type counts struct {
 	// topSnapshot precedes the outermost frame, and follows the purchase of gas and the nonce change.
 	topSnapshot    int
 	hasTopSnapshot bool
-	// isRunning is set during core.ApplyMessage.
+	// isRunning is set while MeasureMessage runs a message.
 	isRunning bool
 }
 
-// New returns a meter on overlay. The caller must call Attach before ApplyMessage.
+// New returns a meter on overlay. With nil as rates, it counts no work.
 func New(rates *protocol.WorkRates, overlay *state.Overlay) *Meter {
-	return &Meter{Overlay: overlay, rates: rates, loadedContracts: make(map[common.Address]struct{})}
+	return &Meter{Overlay: overlay, rates: cmp.Or(rates, &unmeteredRates)}
 }
 
-// PrepareOptimisticRun makes m cancel its EVM before a long precompile call, which nothing could interrupt. If checksEachOpcode,
-// a cancellation also takes effect in code without jumps, at the cost of a tracer.
-func (m *Meter) PrepareOptimisticRun(checksEachOpcode bool) {
-	m.isOptimistic, m.evm.Config.Tracer = true, nil
-	if checksEachOpcode {
-		m.evm.Config.Tracer = &tracing.Hooks{OnOpcodeV2: func(uint64, byte, tracing.Gas, tracing.Gas, tracing.OpContext, []byte, int, error) {
-			if m.evm.Cancelled() {
-				panic(abortSignal{})
-			}
-		}}
+// Cancel stops the current and all later messages soon, with an arbitrary result. Any goroutine may call it.
+func (m *Meter) Cancel() { m.isCanceled.Store(true) }
+
+// IsCanceled reports whether Cancel was called.
+func (m *Meter) IsCanceled() bool { return m.isCanceled.Load() }
+
+// AbortIfCanceled does not return to a running frame after Cancel.
+func (m *Meter) AbortIfCanceled() {
+	if m.IsCanceled() && m.isRunning && m.hasTopSnapshot {
+		panic(abortSignal{})
 	}
 }
 
-// ApplyMessage is core.ApplyMessage with the larger of gas and work as the gas used. The returned work may exceed
-// the gas limit; its Parallel is all that a worker could do.
-func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*core.ExecutionResult, protocol.TransactionWork, error) {
+// MeasureMessage calls run, which applies message through m, and makes the larger of gas and work the gas used. The returned
+// work may exceed the gas limit; its Parallel is all that a worker could do.
+func (m *Meter) MeasureMessage(
+	message *core.Message, forkRules *params.Rules, coinbase common.Address, baseFee *uint256.Int, run func() (core.ExecutionResult, error),
+) (core.ExecutionResult, protocol.TransactionWork, error) {
 	m.counts = counts{gasLimit: int64(min(message.GasLimit, math.MaxInt64)), maxSurcharge: m.rates.MaxSurcharge}
 	if message.GasLimit > params.MaxTxGas { // Only a call outside a block has such a limit.
 		m.maxSurcharge = m.gasLimit
 	}
-	clear(m.loadedContracts)
-	result, isAborted, err := m.runMessage(message, gasPool)
-	if err != nil {
-		return nil, protocol.TransactionWork{}, err
+	result, isAborted, err := m.runMessage(message, run)
+	if err != nil || m.rates == &unmeteredRates {
+		return result, protocol.TransactionWork{}, err
 	}
-	intrinsicGas, err := core.IntrinsicGas(message.Data, message.AccessList, message.SetCodeAuthorizations, message.From, message.To, message.Value, m.evm.GetRules())
+	intrinsicGas, err := core.IntrinsicGas(message.Data, message.AccessList, message.SetCodeAuthorizations, message.From, message.To, message.Value, *forkRules)
 	if err != nil {
-		return nil, protocol.TransactionWork{}, err
+		return result, protocol.TransactionWork{}, err
 	}
 	m.addIntrinsicWork(message)
-	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas)
+	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas-m.discountHundredths/100)
 	m.addComputation(plainGas - min(plainGas, m.rates.DiscountedGas)/2)
 	exceedsSurcharge := m.rates.ChecksSurchargeAtEnd && m.work.Total-int64(result.MaxUsedGas) > m.maxSurcharge
-	m.chargeWork(message, result, isAborted || m.work.Total > m.gasLimit || exceedsSurcharge)
+	m.chargeWork(message, coinbase, baseFee, &result, isAborted || m.work.Total > m.gasLimit || exceedsSurcharge)
 	if m.hasLongCall {
 		m.inOrderWork = m.work.Serial
 	}
@@ -111,21 +120,21 @@ func (m *Meter) ApplyMessage(message *core.Message, gasPool *core.GasPool) (*cor
 	return result, work, nil
 }
 
-// abortSignal unwinds the EVM to runMessage. EVM.Cancel takes effect only at a jump, and code needs none to use all its gas.
+// abortSignal unwinds the interpreter to runMessage.
 type abortSignal struct{}
 
-// runMessage reports an aborted run as a success that used all gas.
-func (m *Meter) runMessage(message *core.Message, gasPool *core.GasPool) (result *core.ExecutionResult, isAborted bool, err error) {
+// runMessage reports an aborted run as a success that used all gas, without discounts.
+func (m *Meter) runMessage(message *core.Message, run func() (core.ExecutionResult, error)) (result core.ExecutionResult, isAborted bool, err error) {
 	m.isRunning = true
 	defer func() {
 		m.isRunning = false
 		if value := recover(); value == (abortSignal{}) {
-			result, isAborted = &core.ExecutionResult{UsedGas: message.GasLimit, MaxUsedGas: message.GasLimit}, true
+			result, isAborted, m.discountHundredths = core.ExecutionResult{UsedGas: message.GasLimit, MaxUsedGas: message.GasLimit}, true, 0
 		} else if value != nil {
 			panic(value)
 		}
 	}()
-	result, err = core.ApplyMessage(m.evm, message, gasPool)
+	result, err = run()
 	return result, false, err
 }
 
@@ -140,7 +149,7 @@ func (m *Meter) addIntrinsicWork(message *core.Message) {
 }
 
 // chargeWork makes the sender pay for the work beyond the gas of result. If isOutOfWork, it also fails the message.
-func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult, isOutOfWork bool) {
+func (m *Meter) chargeWork(message *core.Message, coinbase common.Address, baseFee *uint256.Int, result *core.ExecutionResult, isOutOfWork bool) {
 	chargedGas := max(result.UsedGas, uint64(m.work.Total))
 	if isOutOfWork {
 		chargedGas = max(result.UsedGas, uint64(m.gasLimit))
@@ -156,17 +165,17 @@ func (m *Meter) chargeWork(message *core.Message, result *core.ExecutionResult, 
 		}
 	}
 	if untippedGas > 0 {
-		tip := new(uint256.Int).Sub(message.GasPrice, uint256.MustFromBig(m.evm.Context.BaseFee))
-		m.evm.StateDB.SubBalance(message.From, new(uint256.Int).Mul(message.GasPrice, uint256.NewInt(unpaidGas)), tracing.BalanceDecreaseGasBuy)
-		m.evm.StateDB.AddBalance(m.evm.Context.Coinbase, tip.Mul(tip, uint256.NewInt(untippedGas)), tracing.BalanceIncreaseRewardTransactionFee)
+		tip := new(uint256.Int).Sub(message.GasPrice, baseFee)
+		m.SubBalance(message.From, new(uint256.Int).Mul(message.GasPrice, uint256.NewInt(unpaidGas)), tracing.BalanceDecreaseGasBuy)
+		m.AddBalance(coinbase, tip.Mul(tip, uint256.NewInt(untippedGas)), tracing.BalanceIncreaseRewardTransactionFee)
 	}
 	result.UsedGas, result.MaxUsedGas = chargedGas, max(result.MaxUsedGas, chargedGas)
 }
 
-// addWork does not return to a running frame if a limit is exceeded, or if the EVM is canceled.
+// addWork does not return to a running frame if a limit is exceeded, or if m is canceled.
 func (m *Meter) addWork(work protocol.Work) {
 	m.work = m.work.Add(work)
-	if (m.work.Total > m.gasLimit || m.work.Total-m.replacedGas > m.maxSurcharge && !m.mayRecoverSurcharge() || m.evm.Cancelled()) && m.isRunning && m.hasTopSnapshot {
+	if (m.work.Total > m.gasLimit || m.work.Total-m.replacedGas > m.maxSurcharge && !m.mayRecoverSurcharge() || m.IsCanceled()) && m.isRunning && m.hasTopSnapshot {
 		panic(abortSignal{})
 	}
 }

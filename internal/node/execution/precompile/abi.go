@@ -86,40 +86,35 @@ func indexMethods(methods []*method) map[[selectorBytes]byte]*method {
 	return index
 }
 
-// query is a parsed call. items aliases the input.
-type query struct {
-	method    *method
-	items     []byte
-	itemCount int
-}
-
-// parseQuery accepts only the canonical layout, so that gas bounds the input's length. It takes constant time.
-func (c *Contract) parseQuery(input []byte) (query, bool) {
+// findMethod returns nil unless input starts with the selector of an enabled method.
+func (c *Contract) findMethod(input []byte) *method {
 	if len(input) < selectorBytes {
-		return query{}, false
+		return nil
 	}
-	method, arguments := methodsBySelector[[selectorBytes]byte(input)], input[selectorBytes:]
+	method := methodsBySelector[[selectorBytes]byte(input)]
 	if method == nil && c.hasVersion3Methods {
 		method = version3MethodsBySelector[[selectorBytes]byte(input)]
 	}
-	if method == nil {
-		return query{}, false
+	return method
+}
+
+// parseArguments accepts only the canonical layout, so that gas bounds the input's length. items aliases arguments.
+func (m *method) parseArguments(arguments []byte) (items []byte, itemCount int, isValid bool) {
+	if m.kind == staticTuple {
+		return arguments, 1, len(arguments) == m.itemBytes
 	}
-	if method.kind == staticTuple {
-		return query{method, arguments, 1}, len(arguments) == method.itemBytes
-	}
-	if method.kind == slotRange {
-		if len(arguments) != method.itemBytes {
-			return query{}, false
+	if m.kind == slotRange {
+		if len(arguments) != m.itemBytes {
+			return nil, 0, false
 		}
-		return query{method, arguments, getSlotCount(arguments)}, true
+		return arguments, getSlotCount(arguments), true
 	}
 	elementBytes := 1
-	if method.kind == wordArray {
+	if m.kind == wordArray {
 		elementBytes = abiword.Size
 	}
-	items, isValid := parseDynamicArgument(arguments, elementBytes)
-	return query{method, items, len(items) / method.itemBytes}, isValid && len(items)%method.itemBytes == 0
+	items, isValid = parseDynamicArgument(arguments, elementBytes)
+	return items, len(items) / m.itemBytes, isValid && len(items)%m.itemBytes == 0
 }
 
 // parseDynamicArgument returns the content of a sole dynamic argument:
@@ -165,6 +160,7 @@ type revertReason string
 
 const (
 	errMalformedInput revertReason = "malformed input"
+	errNotPayable     revertReason = "not payable"
 	errHeightAbovePin revertReason = "height is above the pin"
 	errReorgIndex     revertReason = "reorg index is out of range"
 )

@@ -15,9 +15,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
@@ -36,13 +34,11 @@ type Call struct {
 type Contract struct {
 	// Trace, if set, receives each call that Summary.Digest covers. It must not retain the slices.
 	Trace func(Call)
-	// Precompiles is the map of all precompiles that the EVM uses.
-	Precompiles vm.PrecompiledContracts
 
-	evm     *vm.EVM
 	view    bitcoin.View
 	records system.Records
-	slots   slotReader
+	slots   SlotReader
+	cancel  func()
 
 	digest hash.Hash
 	// digestInput buffers the short writes to digest.
@@ -50,9 +46,10 @@ type Contract struct {
 	hasCalls    bool
 	queryCount  uint64
 	failure     error
-	// hasValue is set from the transfer of a call until its revert. See RejectValue.
+	// hasValue is set from go-ethereum's transfer to the precompile until its revert.
 	hasValue bool
 
+	rejectsValue       bool
 	hasVersion3Methods bool
 	spentWindow        uint32
 
@@ -65,60 +62,49 @@ type Contract struct {
 	outputs      []bitcoin.Output
 }
 
-// Install adds the precompile to evm, and makes its address warm in every transaction. The
-// caller keeps ownership of view.
-func Install(evm *vm.EVM, view bitcoin.View, records system.Records) *Contract {
-	contract := &Contract{evm: evm, view: view, records: records, slots: newSlotReader(evm.StateDB), digest: sha256.New()}
+// New returns a precompile that calls cancel if view fails. The caller keeps ownership of view.
+func New(view bitcoin.View, slots SlotReader, records system.Records, cancel func()) *Contract {
+	contract := &Contract{view: view, records: records, slots: slots, cancel: cancel, digest: sha256.New()}
 	contract.digestInput = bufio.NewWriter(contract.digest)
-	contract.Precompiles = vm.ActivePrecompiledContracts(evm.GetRules())
-	contract.Precompiles[system.Address] = contract
-	contract.Precompiles[pointEvaluationAddress] = pointEvaluation{contract.Precompiles[pointEvaluationAddress]}
-	evm.SetPrecompiles(contract.Precompiles)
-	evm.StateDB = warmingStateDB{evm.StateDB}
 	return contract
 }
+
+// RejectValue makes each later call of c revert if it transfers native tokens, which nobody could withdraw.
+func (c *Contract) RejectValue() { c.rejectsValue = true }
 
 // EnableVersion3Methods adds getPinCaughtUpAt and getSpentWindow. Below rules version 3, their selectors are malformed input.
 func (c *Contract) EnableVersion3Methods(spentWindow uint32) {
 	c.hasVersion3Methods, c.spentWindow = true, spentWindow
 }
 
-// warmingStateDB extends EIP-2929 to the precompile: core.ApplyMessage warms only the standard ones.
-type warmingStateDB struct{ vm.StateDB }
-
-func (s warmingStateDB) Prepare(rules params.Rules, sender, coinbase common.Address, destination *common.Address, precompiles []common.Address, accesses types.AccessList) {
-	s.StateDB.Prepare(rules, sender, coinbase, destination, precompiles, accesses)
-	s.AddAddressToAccessList(system.Address)
+// Query is the parsed input of a call.
+type Query struct {
+	Gas uint64
+	// ItemCount is the number of lookups that the input asks for, or 0 if it is malformed.
+	ItemCount int
+	// method is nil if the input is malformed.
+	method       *method
+	input, items []byte
 }
 
-// Name implements vm.PrecompiledContract.
-func (*Contract) Name() string { return "EXTERNAL_CHAIN" }
-
-// RequiredGas implements vm.PrecompiledContract.
-func (c *Contract) RequiredGas(input []byte) uint64 {
-	query, isValid := c.parseQuery(input)
-	if !isValid {
-		return baseGas
+// ParseQuery takes constant time. The result aliases input.
+func (c *Contract) ParseQuery(input []byte) Query {
+	if method := c.findMethod(input); method != nil {
+		if items, itemCount, isValid := method.parseArguments(input[selectorBytes:]); isValid {
+			return Query{baseGas + method.itemGas*uint64(itemCount), itemCount, method, input, items}
+		}
 	}
-	return baseGas + query.method.itemGas*uint64(query.itemCount)
+	return Query{Gas: baseGas}
 }
 
-// CountItems returns the number of lookups that input asks for, or 0 if it is malformed.
-func (c *Contract) CountItems(input []byte) int {
-	if query, isValid := c.parseQuery(input); isValid {
-		return query.itemCount
-	}
-	return 0
-}
-
-// Run implements vm.PrecompiledContract. The result is valid until the next call, which also replaces the EVM's return data.
-func (c *Contract) Run(input []byte) ([]byte, error) {
-	query, isValid := c.parseQuery(input)
-	if !isValid {
+// AnswerQuery runs a call, which transferred native tokens if hasValue. The output is valid until the next call, which also
+// replaces the EVM's return data.
+func (c *Contract) AnswerQuery(query *Query, hasValue bool) ([]byte, error) {
+	if query.method == nil {
 		// This is not a query: the result is the same in every view, and the gas does not pay for hashing the input.
 		return errMalformedInput.encodeABI(), vm.ErrExecutionReverted
 	}
-	if c.hasValue {
+	if hasValue && c.rejectsValue {
 		return errNotPayable.encodeABI(), vm.ErrExecutionReverted
 	}
 	c.storedIDs = c.storedIDs[:0]
@@ -127,12 +113,12 @@ func (c *Contract) Run(input []byte) ([]byte, error) {
 		output, err = reason.encodeABI(), vm.ErrExecutionReverted
 	} else if err != nil {
 		c.failure = fmt.Errorf("answer %s at pin %s: %w", query.method.signature, c.view.Pin(), err)
-		c.evm.Cancel()
+		c.cancel()
 		return nil, c.failure
 	}
-	c.updateDigest(input, output, err != nil)
+	c.updateDigest(query.input, output, err != nil)
 	if c.Trace != nil {
-		c.Trace(Call{Input: input, Output: output, IsReverted: err != nil, StoredIDs: c.storedIDs})
+		c.Trace(Call{Input: query.input, Output: output, IsReverted: err != nil, StoredIDs: c.storedIDs})
 	}
 	return output, err
 }

@@ -162,7 +162,7 @@ func TestVersion3MethodsAreMalformedInputUnderEarlierRules(t *testing.T) {
 		require.ErrorIs(t, err, vm.ErrExecutionReverted)
 		require.Equal(t, expected, output)
 		require.EqualValues(t, 100, contract.RequiredGas(input))
-		require.Zero(t, contract.CountItems(input))
+		require.Zero(t, contract.ParseQuery(input).ItemCount)
 		require.Zero(t, contract.TakeSummary())
 	}
 }

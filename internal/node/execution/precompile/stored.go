@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -15,28 +14,10 @@ import (
 // coinbaseMaturity is the confirmations that a coinbase output needs to be spendable, as in the Solidity library.
 const coinbaseMaturity = 100
 
-// slotReader is implemented by a vm.StateDB that reads consecutive slots faster than GetState does.
-type slotReader interface {
+// SlotReader reads consecutive storage slots.
+type SlotReader interface {
 	// ReadSlots stores the current value of slot firstSlot+i, modulo 2^256, in values[i].
 	ReadSlots(address common.Address, firstSlot common.Hash, values []common.Hash)
-}
-
-// singleSlotReader implements slotReader on any vm.StateDB.
-type singleSlotReader struct{ vm.StateDB }
-
-func (r singleSlotReader) ReadSlots(address common.Address, firstSlot common.Hash, values []common.Hash) {
-	slot := new(uint256.Int).SetBytes32(firstSlot[:])
-	for index := range values {
-		values[index] = r.GetState(address, slot.Bytes32())
-		slot.AddUint64(slot, 1)
-	}
-}
-
-func newSlotReader(stateDB vm.StateDB) slotReader {
-	if reader, isReader := stateDB.(slotReader); isReader {
-		return reader
-	}
-	return singleSlotReader{stateDB}
 }
 
 // The offsets of the arguments of sumStoredSpendable.

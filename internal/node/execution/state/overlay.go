@@ -46,6 +46,8 @@ type overlayWord struct {
 	isMarked bool
 	// isObserved means that the transaction read a balance, and did not only add to or subtract from it.
 	isObserved bool
+	// isLoaded means that LoadCode has returned the code of the account.
+	isLoaded bool
 }
 
 // journalEntry is the content of a word before a modification.
