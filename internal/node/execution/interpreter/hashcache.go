@@ -5,7 +5,8 @@ import (
 	"hash/maphash"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/pinchain/pinchain/internal/platform/keccak"
 )
 
 const (
@@ -40,6 +41,6 @@ func (c *hashCache) computeHash(preimage []byte) *common.Hash {
 		}
 		cached.preimageBytes = copy(cached.preimage[:], preimage)
 	}
-	*hash = crypto.Keccak256Hash(preimage)
+	*hash = keccak.ComputeHash(preimage)
 	return hash
 }

@@ -1,0 +1,104 @@
+package interpreter_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+	"pgregory.net/rapid"
+
+	"github.com/pinchain/pinchain/internal/testtools/propertytest"
+)
+
+// requireEqualRunsAtLowerLimits also repeats c with gas limits that end it at random instructions.
+func (h *harness) requireEqualRunsAtLowerLimits(t testing.TB, g generator, c *testCase, repeatCount int) {
+	peakGas := max(h.requireEqualRuns(t, c).PeakGas, params.TxGas)
+	for range repeatCount {
+		c.message.GasLimit = params.TxGas + g.Uint64N(peakGas-params.TxGas+1)
+		h.requireEqualRuns(t, c)
+	}
+}
+
+func TestRandomMessagesMatchGoEthereum(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	propertytest.Check(t, func(property *rapid.T) {
+		seed := rapid.Uint64Min(1<<32).Draw(property, "seed")
+		g := generator{rand.New(rand.NewPCG(seed, 0))}
+		defer func() {
+			if t.Failed() {
+				t.Logf("the generator's seed is %d", seed)
+			}
+		}()
+		for range 10 {
+			h.requireEqualRunsAtLowerLimits(t, g, g.generateCase(400_000, nil), 2)
+		}
+	})
+}
+
+func TestEveryOpcodeMatchesGoEthereumOnBoundaryOperands(t *testing.T) {
+	t.Parallel()
+	h, g := newHarness(t), generator{rand.New(rand.NewPCG(1, 0))}
+	for opcode := range 256 {
+		operandCount, _ := operations[opcode].Stack()
+		if opcode >= int(vm.DUP1) && opcode <= int(vm.SWAP16) {
+			operandCount = 0
+		}
+		for range 2 + 50*min(operandCount, 3) {
+			code := program.New().Mstore(crypto.Keccak256(nil), 1).StaticCall(nil, identity, 0, 33, 0, 0)
+			g.appendInstruction(code, vm.OpCode(opcode), g.drawOperand)
+			h.requireEqualRuns(t, newCase(200_000, code.Op(vm.MSIZE, vm.PUSH0, vm.RETURN).Bytes()))
+		}
+	}
+}
+
+// The end of each frame is the only place where a trace's deferred gas can hide a difference.
+func TestEveryGasLimitOfALoopMatchesGoEthereum(t *testing.T) {
+	t.Parallel()
+	h, code := newHarness(t), program.New()
+	generator{rand.New(rand.NewPCG(2, 0))}.appendDataflowLoop(code)
+	c := newCase(params.MaxTxGas, code.Push(1<<12).Op(vm.MLOAD).Push(uint256.Int{0, 1}).Op(vm.MLOAD).Bytes())
+	c.message.Data = nil
+	for c.message.GasLimit = params.TxGas; h.requireEqualRuns(t, c).Failure == vm.ErrOutOfGas.Error(); c.message.GasLimit++ {
+	}
+}
+
+// FuzzMessagesMatchGoEthereum runs generated contracts. The first is rawCode, unless that is empty.
+func FuzzMessagesMatchGoEthereum(f *testing.F) {
+	repeat := func(count int, opcodes ...vm.OpCode) []byte {
+		return bytes.Repeat(program.New().Op(opcodes...).Bytes(), count)
+	}
+	for _, code := range []*program.Program{
+		program.New(),
+		program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.ADDRESS, vm.GAS, vm.DELEGATECALL, vm.GAS, vm.PUSH0, vm.PUSH0, vm.LOG1),
+		program.New().Op(vm.JUMPDEST, vm.PUSH0, vm.SLOAD, vm.PUSH0, vm.JUMP), // stack overflow
+		program.New().Op(vm.PUSH0, vm.SWAP1),                                                           // stack underflow
+		program.New().Push(4).Op(vm.JUMP, vm.PUSH1, vm.JUMPDEST),                                       // jump into an immediate
+		program.New().Push(uint256.Int{11, 1}).Op(vm.JUMP, vm.JUMPDEST),                                // jump beyond 64 bits
+		program.New().Op(vm.JUMPDEST).Push(4096).Op(vm.PUSH0, vm.KECCAK256, vm.POP, vm.PUSH0, vm.JUMP), // out of work
+		program.New().Push(params.MaxInitCodeSize).Op(vm.PUSH0, vm.PUSH0, vm.CREATE),
+		program.New().Push(params.MaxInitCodeSize+1).Op(vm.PUSH0, vm.PUSH0, vm.CREATE),
+		program.New().Op(vm.PUSH1), program.New().Op(vm.PUSH2, 1), program.New().Op(vm.PUSH32, 1),
+		// These reach the translator's limits on length, depth and steps, and the highest stack.
+		program.New().Append(repeat(1023, vm.GAS)).Append(repeat(1000, vm.SWAP16, vm.ADD)).Op(vm.PUSH0, vm.PUSH0, vm.LOG1),
+		program.New().Append(repeat(1024, vm.CODESIZE)).Op(vm.POP, vm.POP, vm.DUP16, vm.PUSH0, vm.PUSH0),
+		program.New().Append(repeat(120, vm.MSIZE)).Append(repeat(100, vm.SWAP7, vm.RETURNDATASIZE, vm.DUP1, vm.JUMPI)),
+		program.New().Append(repeat(900, vm.GAS)).Append(repeat(3, vm.CALL, vm.POP)).Append(repeat(800, vm.POP)).Op(vm.LOG4),
+	} {
+		f.Add([]byte{}, code.Bytes(), uint32(1_000_000), uint64(1))
+	}
+	for seed := range uint64(20) {
+		f.Add(bytes.Repeat(crypto.Keccak256([]byte{byte(seed)}), 4), []byte{}, uint32(400_000), seed)
+	}
+	h := newHarness(f)
+	f.Fuzz(func(t *testing.T, choices, rawCode []byte, gasLimit uint32, seed uint64) {
+		const maxGasLimit = 6_000_000 // above the surcharge that aborts a message
+		g := generator{rand.New(&choiceSource{choices, rand.NewPCG(seed, 0)})}
+		h.requireEqualRunsAtLowerLimits(t, g, g.generateCase(uint64(gasLimit)%maxGasLimit, rawCode[:min(len(rawCode), params.MaxCodeSize)]), 1)
+	})
+}

@@ -1,0 +1,28 @@
+package interpreter
+
+// NewProgramCacheWithLimits returns a cache of maxBytes, for which a step of the translator costs gasPerStep.
+func NewProgramCacheWithLimits(maxBytes, gasPerStep int64) *ProgramCache {
+	cache := NewProgramCache()
+	cache.maxBytes, cache.gasPerStep = maxBytes, gasPerStep
+	return cache
+}
+
+// SetTranslationCredit replaces the credit that in took over from an earlier interpreter.
+func (in *Interpreter) SetTranslationCredit(gas int64) { in.translator.creditGas = gas }
+
+// GetUsedBytes returns the counted size of the current generation.
+func (c *ProgramCache) GetUsedBytes() int64 { return c.current.Load().usedBytes.Load() }
+
+// CountTraces returns the number of traces in the current generation.
+func (c *ProgramCache) CountTraces() (count int) {
+	for _, cached := range c.current.Load().programs.Range {
+		if traces := cached.(*program).traces.Load(); traces != nil {
+			for index := range *traces {
+				if (*traces)[index].Load() != nil {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
