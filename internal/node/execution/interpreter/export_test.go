@@ -1,5 +1,12 @@
 package interpreter
 
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
 // NewProgramCacheWithLimits returns a cache of maxBytes, for which a step of the translator costs gasPerStep.
 func NewProgramCacheWithLimits(maxBytes, gasPerStep int64) *ProgramCache {
 	cache := NewProgramCache()
@@ -25,4 +32,14 @@ func (c *ProgramCache) CountTraces() (count int) {
 		}
 	}
 	return count
+}
+
+// RunCanceled cancels in, and then runs code with unlimited gas, in a frame that the meter does not abort.
+func (in *Interpreter) RunCanceled(code []byte) error {
+	in.beginMessage(common.Address{}, new(uint256.Int))
+	in.Meter.Cancel()
+	f := in.getFrame(0)
+	f.callContext = callContext{gas: math.MaxInt64}
+	_, err := f.runProgram(in.programs.getProgram(&common.Hash{1}, code))
+	return err
 }

@@ -168,8 +168,9 @@ func getWorkloadAddress(index int) common.Address {
 }
 
 // newSurveyHarness returns a chain that has the contracts of all workloads.
-func newSurveyHarness(t *testing.T, workloads []workload) *executiontest.Harness {
+func newSurveyHarness(t *testing.T, rulesVersion uint32, workloads []workload) *executiontest.Harness {
 	return executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+		genesis.InitialRulesVersion = rulesVersion
 		for index, w := range workloads {
 			ownHelper := common.Address{0xb2, byte(index), byte(index >> 8)}
 			genesis.Accounts = append(genesis.Accounts,
@@ -179,18 +180,35 @@ func newSurveyHarness(t *testing.T, workloads []workload) *executiontest.Harness
 	})
 }
 
-// The meter counts the calls that go-ethereum makes. If an upgrade of it, or a change here, alters this digest,
-// stored blocks no longer replay, and the change needs a new rules version.
+// If a change alters the digest of a released version, stored blocks no longer replay, and the change needs a new rules version.
+// The digest of versions 2 and 3 is that of release dc017e0, which ran on go-ethereum's interpreter.
 func TestWorkOfEveryOperationIsStable(t *testing.T) {
 	t.Parallel()
-	workloads, digest := listAllWorkloads(t), sha256.New()
-	h := newSurveyHarness(t, workloads)
-	for index, w := range workloads {
-		gasLimit := loopReserveGas + 40*uint64(len(w.input))
-		block := h.ExecuteBlock(nil, signCall(h, 0, getWorkloadAddress(index), gasLimit, w.input))
-		fmt.Fprintln(digest, w.name, block.Works[0], block.Receipts[0].Status)
+	const releasedDigest = "fe5f13c43c7533cf67acb2d5c25b0b256abf179a2c6c4262a1a1bd29afc7d319"
+	workloads := append(listOpcodeWorkloads(), listPrecompileWorkloads(t)...)
+	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: releasedDigest} {
+		h, digest := newSurveyHarness(t, version, workloads), sha256.New()
+		for index, w := range workloads {
+			gasLimit := loopReserveGas + 40*uint64(len(w.input))
+			block := h.ExecuteBlock(nil, signCall(h, 0, getWorkloadAddress(index), gasLimit, w.input))
+			fmt.Fprintln(digest, w.name, block.Works[0], block.Receipts[0].Status)
+		}
+		require.Equal(t, expected, common.Bytes2Hex(digest.Sum(nil)), "rules version %d", version)
 	}
-	require.Equal(t, "fe5f13c43c7533cf67acb2d5c25b0b256abf179a2c6c4262a1a1bd29afc7d319", common.Bytes2Hex(digest.Sum(nil)))
+}
+
+// A workload that fails early would make the survey time nothing.
+func TestTierWorkloadsUseTheirGas(t *testing.T) {
+	t.Parallel()
+	const gasLimit = 1_500_000
+	workloads := listTierWorkloads()
+	h := newSurveyHarness(t, protocol.CurrentRulesVersion, workloads)
+	for index, w := range workloads {
+		receipt := h.ExecuteBlock(nil, signCall(h, 0, getWorkloadAddress(index), gasLimit, w.input)).Receipts[0]
+		require.Equal(t, types.ReceiptStatusSuccessful, receipt.Status, w.name)
+		require.Greater(t, receipt.GasUsed, uint64(gasLimit-2*loopReserveGas), w.name)
+		require.Less(t, receipt.GasUsed, uint64(gasLimit*15/16), "%s has a frame that used all its gas", w.name)
+	}
 }
 
 func TestColdAccountsBeyondTheDiscountCostMore(t *testing.T) {

@@ -2,6 +2,7 @@ package meter_test
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 func listAllWorkloads(t testing.TB) []workload {
-	return append(listOpcodeWorkloads(), listPrecompileWorkloads(t)...)
+	return slices.Concat(listOpcodeWorkloads(), listPrecompileWorkloads(t), listTierWorkloads())
 }
 
 func measureBlocks(b *testing.B, h *executiontest.Harness, signTransactions func() [][]byte) {

@@ -3,31 +3,23 @@ package meter_test
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"log/slog"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/node/execution/meter"
-	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 // executeCalls executes a block of 100 ms with one call of target for each gas limit. Later blocks reuse the nonces of cut entries.
@@ -108,7 +100,7 @@ func exhaustUnpaidRuns(t *testing.T, h *executiontest.Harness, onGetHeader func(
 func TestUnpaidRunsDoNotSerializePaidWork(t *testing.T) {
 	t.Parallel()
 	var startedCount, timeoutCount atomic.Int64
-	h, bothStarted := newSurveyHarness(t, []workload{headerQuery}), make(chan struct{})
+	h, bothStarted := newSurveyHarness(t, protocol.CurrentRulesVersion, []workload{headerQuery}), make(chan struct{})
 	exhaustUnpaidRuns(t, h, func() {
 		if startedCount.Add(1) == 2 {
 			close(bothStarted)
@@ -123,27 +115,6 @@ func TestUnpaidRunsDoNotSerializePaidWork(t *testing.T) {
 	require.Len(t, block.Receipts, 3)
 	require.EqualValues(t, 2, startedCount.Load())
 	require.Zero(t, timeoutCount.Load(), "the two parallel transactions did not overlap")
-}
-
-func TestCancellationChecksDoNotChangeTheWorkOfAnyOperation(t *testing.T) {
-	t.Parallel()
-	workloads := append([]workload{headerQuery}, listAllWorkloads(t)...)
-	h, reference := newSurveyHarness(t, workloads), newSurveyHarness(t, workloads)
-	reference.Config.ThreadCount = 1
-	reference.Reopen()
-	var entries [][]byte
-	for index, w := range workloads {
-		entries = append(entries, signCall(h, 2, getWorkloadAddress(index), 1_000_000+40*uint64(len(w.input)), w.input))
-	}
-	payloads := []*protocol.SealedPayload{exhaustUnpaidRuns(t, h, func() {})}
-	for batch := range slices.Chunk(entries, 8) {
-		payloads = append(payloads, newPayload(h, 1000, batch...))
-		require.Empty(t, h.ExecutePayload(payloads[len(payloads)-1]).Skipped)
-	}
-	for _, payload := range payloads {
-		reference.ExecutePayload(payload)
-	}
-	require.Equal(t, reference.Chain.Head().Load().Hash(), h.Chain.Head().Load().Hash())
 }
 
 func TestLongPrecompileCallIsSerialWork(t *testing.T) {
@@ -166,40 +137,4 @@ func TestLongPrecompileCallIsSerialWork(t *testing.T) {
 		blockHashes = append(blockHashes, block.Hash())
 	}
 	require.Equal(t, blockHashes[0], blockHashes[1])
-}
-
-func newEmptyOverlay(t *testing.T) *state.Overlay {
-	config := state.Config{FS: vfs.NewMem(), Directory: "state", Logger: slog.New(slog.DiscardHandler)}
-	importer, err := state.OpenImporter(config)
-	require.NoError(t, err)
-	_, err = importer.Commit(0)
-	require.NoError(t, errors.Join(err, importer.Close()))
-	database, err := state.Open(config, 0)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, database.Close()) })
-	return database.GetHead().NewOverlay()
-}
-
-// BLOCKHASH does not call the meter, so only the check at each opcode can stop this code.
-func TestCancellationChecksStopCodeWithoutJumps(t *testing.T) {
-	t.Parallel()
-	const opcodeCount = 10
-	code := bytes.Repeat(program.New().Op(vm.PUSH0, vm.BLOCKHASH).Bytes(), opcodeCount)
-	chainConfig := execution.NewChainConfig(protocoltest.NewFixture(t, 1).Network)
-	for checksEachOpcode, expectedCount := range map[bool]int{false: opcodeCount, true: 1} {
-		m, executedCount, zero := meter.New(protocol.GetCurrentRules().Rates, newEmptyOverlay(t)), 0, new(uint256.Int)
-		evm := vm.NewEVM(vm.BlockContext{
-			CanTransfer: core.CanTransfer, Transfer: core.Transfer, BlockNumber: common.Big1, BaseFee: common.Big0, Random: &common.Hash{},
-		}, m, chainConfig, vm.Config{})
-		evm.Context.GetHash = func(uint64) common.Hash {
-			executedCount++
-			evm.Cancel()
-			return common.Hash{}
-		}
-		m.Attach(evm, nil)
-		m.PrepareOptimisticRun(checksEachOpcode)
-		_, _, err := m.ApplyMessage(&core.Message{GasLimit: 100_000, Data: code, Value: zero, GasPrice: zero, GasFeeCap: zero, GasTipCap: zero}, nil)
-		require.NoError(t, err)
-		require.Equal(t, expectedCount, executedCount, "checksEachOpcode is %t", checksEachOpcode)
-	}
 }

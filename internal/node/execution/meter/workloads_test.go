@@ -50,6 +50,8 @@ type workload struct {
 	input            []byte
 }
 
+func compareNames(a, b workload) int { return strings.Compare(a.name, b.name) }
+
 // compileLoop copies the input to memory, and repeats body while more than reservedGas is left.
 func compileLoop(body *program.Program, reservedGas int) []byte {
 	code, start := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).Jumpdest()
@@ -197,7 +199,7 @@ func listOpcodeWorkloads() []workload {
 			workloads = append(workloads, newOpcodeLoop(opcode.String(), opcode, 700, operands[:inputCount]...))
 		}
 	}
-	slices.SortFunc(workloads, func(a, b workload) int { return strings.Compare(a.name, b.name) })
+	slices.SortFunc(workloads, compareNames)
 	return workloads
 }
 
