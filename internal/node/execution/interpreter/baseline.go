@@ -43,8 +43,6 @@ func (f *frame) checkJump(target *uint256.Int) error {
 
 // runSimpleInstructions runs instructions that need no function call, so that its variables stay in registers. It returns
 // the first other opcode, after checking the stack, charging its constant gas and advancing the program counter.
-//
-//nolint:gocognit // Splitting the loop would add the calls that it exists to avoid.
 func (f *frame) runSimpleInstructions() (vm.OpCode, error) {
 	code, prices := f.program.code, f.prices
 	programCounter, height, gas := f.programCounter, f.height, f.gas

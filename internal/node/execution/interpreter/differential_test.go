@@ -2,14 +2,18 @@ package interpreter_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
@@ -57,15 +61,51 @@ func TestEveryOpcodeMatchesGoEthereumOnBoundaryOperands(t *testing.T) {
 	}
 }
 
-// The end of each frame is the only place where a trace's deferred gas can hide a difference.
+// A trace charges constant gas late, which must not change the result at any limit.
 func TestEveryGasLimitOfALoopMatchesGoEthereum(t *testing.T) {
 	t.Parallel()
 	h, code := newHarness(t), program.New()
 	generator{rand.New(rand.NewPCG(2, 0))}.appendDataflowLoop(code)
 	c := newCase(params.MaxTxGas, code.Push(1<<12).Op(vm.MLOAD).Push(uint256.Int{0, 1}).Op(vm.MLOAD).Bytes())
 	c.message.Data = nil
-	for c.message.GasLimit = params.TxGas; h.requireEqualRuns(t, c).Failure == vm.ErrOutOfGas.Error(); c.message.GasLimit++ {
+	for c.message.GasLimit = params.TxGas; h.requireEqualRuns(t, c).Failure == vm.ErrOutOfGas.Error(); {
+		c.message.GasLimit++
 	}
+	require.Equal(t, vm.ErrGasUintOverflow.Error(), h.requireEqualRuns(t, c).Failure)
+}
+
+func TestRareFailuresMatchGoEthereum(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	createWith := func(initCode *program.Program) func(*testCase) {
+		return func(c *testCase) { c.message.To, c.message.Data = nil, initCode.Bytes() }
+	}
+	for expected, modify := range map[error]func(*testCase){
+		vm.ErrInvalidCode:             createWith(program.New().ReturnData([]byte{0xef})),
+		vm.ErrMaxCodeSizeExceeded:     createWith(program.New().Return(0, params.MaxCodeSize+1)),
+		vm.ErrMaxInitCodeSizeExceeded: createWith(program.New().Append(make([]byte, params.MaxInitCodeSize+1))),
+		core.ErrGasLimitReached:       func(c *testCase) { c.header.GasLimit = params.TxGas },
+		core.ErrGasLimitTooHigh:       func(c *testCase) { c.message.GasLimit++ },
+		core.ErrIntrinsicGas:          func(c *testCase) { c.message.GasLimit = params.TxGas },
+		core.ErrFloorDataGas:          func(c *testCase) { c.message.GasLimit = params.TxGas + 1000 },
+		core.ErrTipAboveFeeCap:        func(c *testCase) { c.message.GasTipCap = uint256.NewInt(10) },
+		core.ErrNonceMax: func(c *testCase) {
+			c.accounts[sender], c.message.Nonce = types.Account{Nonce: math.MaxUint64}, math.MaxUint64
+		},
+	} {
+		c := newCase(params.MaxTxGas)
+		modify(c)
+		observed := h.requireEqualRuns(t, c)
+		require.Contains(t, observed.Rejection+observed.Failure, expected.Error())
+	}
+}
+
+func TestCallsAndCreationsStopAtTheDepthLimit(t *testing.T) {
+	t.Parallel()
+	code := program.New().Op(vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.ADDRESS, vm.GAS, vm.DELEGATECALL, vm.PUSH0, vm.PUSH0, vm.PUSH0, vm.CREATE, vm.PUSH0, vm.PUSH0, vm.LOG2)
+	c := newCase(1e13, code.Bytes())
+	c.isSimulation, c.header.GasLimit = true, math.MaxUint64
+	require.Len(t, newHarness(t).requireEqualRuns(t, c).Effects.Logs, int(params.CallCreateDepth)+1)
 }
 
 // FuzzMessagesMatchGoEthereum runs generated contracts. The first is rawCode, unless that is empty.

@@ -245,6 +245,8 @@ func (t *translator) translateJump(target operand) (nextOffset uint, isOpen bool
 	return 0, false
 }
 
+var exitKindByComparison = map[operationKind]operationKind{kindIszero: kindExitIfZero, kindLt: kindExitIfLess, kindEq: kindExitIfEqual}
+
 // translateBranch merges the comparison that computes condition into the exit.
 func (t *translator) translateBranch(target, condition operand, offset uint) (nextOffset uint, isOpen bool) {
 	if value := t.getConstant(condition); value != nil {
@@ -255,18 +257,14 @@ func (t *translator) translateBranch(target, condition operand, offset uint) (ne
 	}
 	exit, isNegated := operation{kind: kindExitIfZero, first: condition}, true
 	for exit.kind == kindExitIfZero && exit.first.getSpace() == spaceTemporary {
-		t.stepCount++
 		producer := t.producers[exit.first.getIndex()]
-		if producer.kind == kindLt {
-			exit = operation{kind: kindExitIfLess, first: producer.first, second: producer.second}
-		} else if producer.kind == kindEq {
-			exit = operation{kind: kindExitIfEqual, first: producer.first, second: producer.second}
-		} else if producer.kind == kindIszero {
-			exit.first = producer.first
-		} else {
+		kind, isComparison := exitKindByComparison[producer.kind]
+		if !isComparison {
 			break
 		}
-		isNegated = !isNegated // The result of a comparison is zero if the comparison is false.
+		// The result of a comparison is zero if the comparison is false.
+		exit, isNegated = operation{kind: kind, first: producer.first, second: producer.second}, !isNegated
+		t.stepCount++
 	}
 	if isNegated {
 		exit.kind++

@@ -104,8 +104,11 @@ func listTierWorkloads() []workload {
 		"context":    listSteps(vm.ADDRESS, vm.CALLER, vm.CALLVALUE, vm.CALLDATASIZE, vm.RETURNDATASIZE, vm.NUMBER, vm.MSIZE, vm.GAS),
 		"memory":     {{vm.PUSH0, vm.MLOAD}, {vm.PUSH1, 33, vm.MSTORE}, {vm.PUSH1, 7, vm.MSTORE8}, {vm.SWAP2}},
 		"jumps": {
-			{vm.PUSH1, 3, vm.PC, vm.ADD, vm.JUMP, vm.JUMPDEST}, {vm.PUSH1, 3, vm.PC, vm.ADD, vm.JUMPI, vm.JUMPDEST},
-			{vm.CALLVALUE, vm.PUSH1, 4, vm.PC, vm.ADD, vm.ADD, vm.JUMP, vm.JUMPDEST}, {vm.CALLVALUE, vm.DUP1, vm.JUMPI}, {vm.ISZERO},
+			{vm.PUSH1, 3, vm.PC, vm.ADD, vm.JUMP, vm.JUMPDEST},
+			{vm.PUSH1, 3, vm.PC, vm.ADD, vm.JUMPI, vm.JUMPDEST},
+			{vm.CALLVALUE, vm.PUSH1, 4, vm.PC, vm.ADD, vm.ADD, vm.JUMP, vm.JUMPDEST},
+			{vm.CALLVALUE, vm.DUP1, vm.JUMPI},
+			{vm.ISZERO},
 		},
 	} {
 		workloads = append(workloads, newTierLoops("random/"+name, drawSequence(steps...), slices.Repeat([]any{largeOperand}, workingHeight)...)...)
