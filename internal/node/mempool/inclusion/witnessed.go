@@ -159,7 +159,7 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 	}
 	// An earlier transaction of the block can drain a delegated sender, which no leader can foresee.
 	for _, skipped := range block.Skipped {
-		if sender := w.byAddress[skipped.Sender]; sender != nil && sender.IsDelegated && mempool.IsBalanceError(skipped.Reason) {
+		if sender := w.byAddress[skipped.Sender]; sender != nil && sender.IsDelegated && !skipped.IsDeferred {
 			if position, isFound := sender.findNonce(skipped.Nonce); isFound {
 				sender.restartWaits(position)
 			}
