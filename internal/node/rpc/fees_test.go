@@ -45,9 +45,6 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 	executeBlocks(6, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)
 	require.EqualValues(t, params.GWei, node.Chain.Head().Load().BaseFee().Int64())
-	// A leader whose execution lags leaves transactions waiting although the budget has room.
-	chain := snapshot{executed: node.Chain, latest: node.Chain.Head().Load().Height()}
-	require.EqualValues(t, hostileTip, new(tipOracle).getCompetingTip(chain, true, nil).Int64())
 
 	executeBlocks(3, fullBlockWork)
 	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
@@ -57,19 +54,8 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 	past := mustSucceed(node.client.FeeHistory(ctx, 1, big.NewInt(2), []float64{20}))(t)
 	requireEqualJSON(t, [][]int64{{hostileTip}}, past.Reward)
 
-	executeBlocks(20, fullBlockWork/8)
+	executeBlocks(5, fullBlockWork/8)
 	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
-	executeBlocks(20, fullBlockWork/8)
+	executeBlocks(10, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)
-
-	executeBlocks(3, fullBlockWork)
-	requireSuggestion(hostileTip+idleTip, hostileTip+idleTip)
-	getCompetingTip := func(waitingTip *big.Int) *big.Int {
-		chain.latest = node.executeBlock().Height()
-		return node.server.tips.getCompetingTip(chain, false, func() *big.Int { return waitingTip })
-	}
-	for range 2 * tipHoldMilliseconds / executiontest.BlockInterval {
-		require.Equal(t, big.NewInt(hostileTip), getCompetingTip(big.NewInt(hostileTip+idleTip)), "tip while blocks are empty and transactions wait")
-	}
-	require.Nil(t, getCompetingTip(nil))
 }

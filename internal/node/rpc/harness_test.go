@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -46,7 +48,7 @@ type testNode struct {
 	*executiontest.Harness
 	t      testing.TB
 	server *Server
-	pool   *mempool.Pool
+	pool   *transactionpath.Service
 	client *client.Client
 	// stopServer ends Run, and waitForServer returns its result.
 	stopServer    func()
@@ -117,18 +119,18 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 	node.Reopen()
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	mesh := p2ptest.NewCluster(t, node.Fixture).Meshes[1]
-	node.pool = mempool.New(mempool.Config{
+	node.pool = transactionpath.NewService(mempool.Config{
 		Network: node.Network, Self: 1, BlockInterval: 200 * time.Millisecond, Logger: logger,
 		GetNetworkHeight: func() protocol.Height { return math.MaxUint64 },
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{1} },
 		Now:              sync.OnceValue(time.Now), // With a stopped clock, a busy machine causes no refusal.
-	}, mesh, node.Chain, node.Config.Transactions, mempool.NewMachine)
+	}, mesh, node.Chain, node.Config.Transactions)
 	node.finalized.Store(node.GetHeadPayload())
 	config := Config{
 		Now:      func() time.Time { return time.UnixMilli(1234) },
 		GetEpoch: func() Epoch { return Epoch{Network: node.Network, Self: 1} },
 		Network:  node.Network, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
-		Chain: node.Chain, Checkpoints: node, Pool: node.pool, Observer: node, Mesh: mesh, Logger: logger,
+		Chain: node.Chain, Checkpoints: node, Pool: node.pool.Pool, Observer: node, Mesh: mesh, Logger: logger,
 		GetLeadership:      func() consensus.Leadership { return consensus.Leadership{} },
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },
@@ -179,7 +181,8 @@ func (n *testNode) executePayload(payload *protocol.Payload) *execution.Block {
 // executeBlock executes the mempool's transactions and then extra, without certifying the block.
 func (n *testNode) executeBlock(extra ...*types.Transaction) *execution.Block {
 	parent := n.GetHeadPayload()
-	encodings := n.pool.SelectTransactions(parent, parent.Timestamp+executiontest.BlockInterval)
+	lists := n.pool.SelectTransactions(parent, parent.Timestamp+executiontest.BlockInterval, parent.Height)
+	encodings := slices.Concat(lists[:]...)
 	for _, transaction := range extra {
 		encodings = append(encodings, mustSucceed(transaction.MarshalBinary())(n.t))
 	}

@@ -92,13 +92,9 @@ func TestRequestAndBatchLimits(t *testing.T) {
 	require.Contains(t, postBatch(jsonrpc.MaxBatchLength+1), "batch too large")
 }
 
-func TestSendIsOverloadedWhileExecutionIsBehind(t *testing.T) {
+func TestSendIsOverloadedFarAboveTheSendersNonce(t *testing.T) {
 	node := startNode(t)
-	parent := node.GetHeadPayload()
-	for range 100 {
-		parent = node.NewPayload(parent, nil, node.SignCall(node.Accounts[1], nil, nil)).Seal()
-		node.pool.FinalizePayload(parent)
-	}
+	node.Accounts[0].Nonce = 4096
 	requireCode(t, pinapi.CodeOverloaded, "overloaded", getError(node.client.SendTransactionVerified(t.Context(), node.signTransfer(0))))
 }
 

@@ -1,0 +1,215 @@
+package transactionpath
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+const lightCost = 200 * time.Microsecond
+
+func TestOldSubmissionRefusesWhatWouldFollowItBeforeSenderRecovery(t *testing.T) {
+	node := newModelNode(t, 1)
+	node.submitTransaction(node.newTransaction(newSender, 5, lightCost))
+	node.commitFullBlocks(2*time.Second-blockInterval, 9)
+	node.submitTransaction(node.newTransaction(newSender, 5, lightCost))
+	node.commitFullBlocks(blockInterval, 9)
+
+	node.recoveryCount = 0
+	node.requireRefusal(node.newTransaction(newSender, 5, lightCost), mempool.ErrOverloaded)
+	node.requireRefusal(node.newTransaction(newSender, 4, lightCost), mempool.ErrOverloaded)
+	require.Zero(t, node.recoveryCount)
+	require.True(t, node.path.GetStatus().IsRefusing)
+	node.submitTransaction(node.newTransaction(newSender, 6, lightCost))
+
+	for range 15 {
+		node.commitTransactions()
+	}
+	node.submitTransaction(node.newTransaction(newSender, 4, lightCost))
+}
+
+func TestOnlyFullBlocksThatOutbidAnExecutableSubmissionAgeIt(t *testing.T) {
+	const duration = 5 * time.Second
+	for name, wait := range map[string]func(*modelNode){
+		"no blocks": func(n *modelNode) { n.runFor(duration) },
+		"blocks with room": func(n *modelNode) {
+			for range duration / blockInterval {
+				n.commitTransactions(n.newTransaction(newSender, 9, blockInterval/2))
+			}
+		},
+		"full blocks with lower tips": func(n *modelNode) { n.commitFullBlocks(duration, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := newModelNode(t, 1)
+			node.submitTransaction(node.newTransaction(1, 5, lightCost))
+			wait(node)
+			node.commitFullBlocks(blockInterval, 9)
+			node.submitTransaction(node.newTransaction(1, 5, lightCost))
+			node.submitTransaction(node.newTransaction(newSender, 0, lightCost))
+		})
+	}
+	t.Run("nonce gap", func(t *testing.T) {
+		node := newModelNode(t, 1)
+		missing := node.newTransaction(1, 5, lightCost)
+		node.submitTransaction(node.newTransaction(1, 5, lightCost))
+		node.commitFullBlocks(duration, 9)
+		node.submitTransaction(missing)
+		node.commitFullBlocks(blockInterval, 9)
+		node.submitTransaction(node.newTransaction(newSender, 0, lightCost))
+	})
+}
+
+func TestStarvedBotIsRefusedButNoLighterSender(t *testing.T) {
+	const botCost = 5 * time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(botCost, lightCost)
+	for _, raw := range node.newTransactions(40, 1, 8, botCost) {
+		node.submitTransaction(raw)
+	}
+	node.submitTransaction(node.newTransaction(2, 1, lightCost))
+	node.commitFullBlocks(time.Second, 9)
+
+	node.recoveryCount = 0
+	for range 10 {
+		node.requireRefusal(node.newTransaction(1, 8, botCost), mempool.ErrOverloaded)
+	}
+	require.Equal(t, 1, node.recoveryCount, "recoveries for the refused bot")
+	sameRequest := func(spec *mempooltest.Transaction) { spec.Nonce = 40 }
+	_, err := node.path.Submit(mempool.Client{Address: "another address"}, node.newTransaction(newSender, 8, botCost, sameRequest))
+	require.NoError(t, err)
+	node.submitTransaction(node.newTransaction(1, 20, botCost, func(spec *mempooltest.Transaction) { spec.Nonce, spec.FeeCap = 39, 2e18 }))
+	node.submitTransaction(node.newTransaction(2, 1, lightCost))
+
+	// The bot's submissions grow old, but the turn list would serve a new sender before them.
+	node.commitTransactions(node.newTransaction(2, 1, lightCost, func(spec *mempooltest.Transaction) { spec.Nonce = 0 }), node.newTransaction(2, 1, lightCost))
+	node.commitFullBlocks(3*time.Second, 9)
+	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+}
+
+func TestOverloadKeepsBlocksFullAndTheBacklogShort(t *testing.T) {
+	const cost, offeredPerBlock, blockCount = time.Millisecond, 200, 150
+	for name, senderCount := range map[string]uint64{"one sender": 1, "100 senders": 100, "new senders": 0} {
+		t.Run(name, func(t *testing.T) {
+			node := newModelNode(t, 0)
+			var executed time.Duration
+			for range blockCount {
+				for index := range uint64(offeredPerBlock) {
+					sender := min(senderCount, 1+index%max(senderCount, 1))
+					if _, err := node.path.Submit(mempool.Client{}, node.newTransaction(sender, 1, cost)); err != nil {
+						require.ErrorIs(t, err, mempool.ErrOverloaded)
+						node.nonces[sender]--
+					}
+				}
+				executed += node.sumCosts(node.commitProposal(), 1)
+				require.Less(t, node.path.GetStatus().SubmissionCount, int(5*time.Second/cost))
+			}
+			require.Greater(t, executed, blockCount*blockInterval*97/100)
+		})
+	}
+}
+
+func TestCompetingTipIsTheLowestOfTheBetterPayingHalfAndAtMostTheBaseFee(t *testing.T) {
+	node := newModelNode(t, 1)
+	node.commitTransactions(node.newTransaction(newSender, 9, blockInterval/2))
+	require.Nil(t, node.path.GetCompetingTip())
+	node.commitTransactions(slices.Concat(node.newTransactions(4, newSender, 9, blockInterval/10), node.newTransactions(4, newSender, 7, blockInterval/10),
+		node.newTransactions(7, newSender, 1, blockInterval/10))...)
+	require.EqualValues(t, 7, node.path.GetCompetingTip().Int64())
+	node.commitFullBlocks(time.Second, 1000*mempooltest.BaseFee)
+	require.Equal(t, execution.ComputeNextBaseFee(node.capacity, node.chain.Head().Load().ExtractHeader()), node.path.GetCompetingTip())
+	for range 15 {
+		node.commitTransactions()
+	}
+	require.Nil(t, node.path.GetCompetingTip())
+}
+
+func TestLeaderIsUnfitWhileItStaysMoreThanAWindowBehind(t *testing.T) {
+	node := newModelNode(t, 0)
+	var unexecuted []*protocol.SealedPayload
+	finalizePayloads := func(count, transactionCount int) {
+		for range count {
+			child := node.newChild(node.tip.Height)
+			child.Transactions = node.newTransactions(transactionCount, newSender, 1, lightCost)
+			unexecuted = append(unexecuted, node.finalizePayload(child))
+		}
+		node.networkHeight = node.tip.Height
+	}
+	finalizePayloads(6, 1)
+	finalizePayloads(20, 0)
+	node.runFor(3 * time.Second)
+	require.False(t, node.path.IsUnfitToLead(), "one window, and empty payloads")
+	finalizePayloads(1, 1)
+	node.runFor(time.Second)
+	require.False(t, node.path.IsUnfitToLead(), "a short lag")
+	node.runFor(time.Second)
+	require.True(t, node.path.IsUnfitToLead())
+	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+	node.executePayload(unexecuted[0])
+	require.False(t, node.path.IsUnfitToLead())
+}
+
+// largeWeight is that of a transaction with largeDataBytes.
+const largeWeight = largeDataBytes>>10 + 1
+
+func TestFullPoolEvictsBlockedThenHeavySendersThenLowerTips(t *testing.T) {
+	node := newModelNode(t, 1)
+	newLarge := func(sender uint64, tip int64) []byte {
+		return node.newTransaction(sender, tip, lightCost, setModelDataBytes(largeDataBytes))
+	}
+	newLarge(1, 9)
+	gapped, lowest := node.submitTransaction(newLarge(1, 9)), node.submitTransaction(newLarge(newSender, 1))
+	var heavy []*mempool.Submission
+	for range maxLocalWeight/64/largeWeight + 1 {
+		heavy = append(heavy, node.submitTransaction(newLarge(2, 9)))
+	}
+	for node.path.GetStatus().SubmissionCount < maxLocalWeight/largeWeight {
+		node.submitTransaction(newLarge(newSender, 2))
+	}
+
+	for _, evicted := range []*mempool.Submission{gapped, heavy[len(heavy)-1], lowest} {
+		require.False(t, isDone(evicted))
+		node.submitTransaction(newLarge(newSender, 2))
+		requireOutcome(t, evicted, mempool.ErrEvicted)
+		require.NotErrorIs(t, evicted.Err(), mempool.ErrOverloaded, "a forwarded copy may execute")
+	}
+	node.requireRefusal(newLarge(newSender, 2), mempool.ErrOverloaded)
+	node.submitTransaction(node.newTransaction(newSender, 2, lightCost))
+	node.submitTransaction(newLarge(newSender, 3))
+	require.False(t, slices.ContainsFunc(heavy[:len(heavy)-1], isDone))
+}
+
+func TestSenderThatFillsThePoolLeavesRoomForOthersAndForItsMissingNonce(t *testing.T) {
+	node := newModelNode(t, 1)
+	const capacity = maxLocalWeight / largeWeight
+	flood := node.newTransactions(capacity+2, 1, 9, lightCost, setModelDataBytes(largeDataBytes))
+	for _, raw := range flood[1 : capacity+1] {
+		node.submitTransaction(raw)
+	}
+	node.requireRefusal(flood[capacity+1], mempool.ErrOverloaded)
+	admitted := []*mempool.Submission{node.submitTransaction(flood[0])}
+	for _, raw := range node.newTransactions(4, 2, 1, lightCost, setModelDataBytes(largeDataBytes)) {
+		admitted = append(admitted, node.submitTransaction(raw))
+	}
+	require.False(t, slices.ContainsFunc(admitted, isDone))
+}
+
+func TestFloodingPeersExcludeNeitherAnotherPeerNorClients(t *testing.T) {
+	const peerCapacity = 2 * maxLocalWeight / largeWeight
+	node := newModelNode(t, 0)
+	node.forwardTransactions(1, node.newTransactions(peerCapacity+10, newSender, 9, lightCost, setModelDataBytes(largeDataBytes))...)
+	require.Equal(t, peerCapacity, node.path.GetStatus().PeerTransactionCount, "one busy peer gets more than 1/n of the shared limit")
+	node.forwardTransactions(2, node.newTransactions(peerCapacity, newSender, 9, lightCost, setModelDataBytes(largeDataBytes))...)
+
+	honest := node.newTransactions(5, 1, 1, lightCost, setModelDataBytes(largeDataBytes))
+	node.forwardTransactions(3, honest...)
+	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+	require.True(t, node.isPooled(honest[0]) && node.isPooled(honest[4]))
+	require.LessOrEqual(t, node.path.GetStatus().PeerTransactionCount*largeWeight, 4*maxLocalWeight)
+}

@@ -1,0 +1,196 @@
+package transactionpath
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+type forwardedByRecipient = map[quorum.ValidatorIndex][][]byte
+
+// followerIndex is outside the validator set.
+const followerIndex = 4
+
+func TestSubmissionGoesOnlyToTheLeaderUntilAPayloadHoldsIt(t *testing.T) {
+	node := newModelNode(t, 1)
+	raw := node.newTransaction(1, 1, lightCost)
+	node.submitTransaction(raw)
+	once := forwardedByRecipient{0: {raw}}
+	require.Equal(t, once, node.runFor(10*time.Millisecond))
+	node.runFor(retryInterval)
+	require.Equal(t, once, node.runFor(retryInterval), "retry")
+	node.path.ObserveConnection(0)
+	require.Equal(t, once, node.runFor(10*time.Millisecond), "new link")
+
+	proposal := node.newChild(node.tip.Height)
+	proposal.Transactions = [][]byte{raw}
+	node.path.ObservePayload(proposal.Seal())
+	require.Empty(t, node.runFor(2*retryInterval))
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.Equal(t, forwardedByRecipient{2: {raw}}, node.runFor(10*time.Millisecond), "a new leader may discard the proposal")
+}
+
+func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
+	node := newModelNode(t, 1)
+	chain := node.newTransactions(3, 1, 1, lightCost)
+	node.submitTransaction(chain[2])
+	node.runFor(gapTimeout - retryInterval)
+	require.NotEmpty(t, node.runFor(retryInterval))
+	require.Empty(t, node.runFor(2*retryInterval))
+	node.commitTransactions(chain[0])
+	require.NotEmpty(t, node.runFor(retryInterval))
+}
+
+func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
+	node := newModelNode(t, 1)
+	chain := node.newTransactions(300, 1, 1, lightCost, setModelDataBytes(20_000))
+	for _, raw := range slices.Backward(chain) {
+		node.submitTransaction(raw)
+	}
+	node.runFor(2 * retryInterval)
+	require.Equal(t, chain[:2<<20/len(chain[0])], node.runFor(retryInterval)[0])
+}
+
+func TestNewLeaderProposesTheBestOfABacklogBeforeItHasValidatedTheRest(t *testing.T) {
+	entry, leader := newModelNode(t, 1), newModelNode(t, 2)
+	var user, highest []byte
+	for _, node := range []*modelNode{leader, entry} { // Both ledgers get the same encodings.
+		backlog := node.newTransactions(3000, 1, 5, lightCost)
+		user, highest = node.newTransaction(2, 1, lightCost), node.newTransaction(3, 9, lightCost)
+		if node == entry {
+			for _, raw := range append(backlog, user, highest) {
+				entry.submitTransaction(raw)
+			}
+		}
+	}
+	entry.runFor(blockInterval)
+	entry.leaders = []quorum.ValidatorIndex{2}
+	leader.queueTransactions(mempool.KindForwarded, 1, entry.runFor(10 * time.Millisecond)[2]...)
+	leader.runJob()
+	require.Less(t, leader.path.GetStatus().PeerTransactionCount, 300)
+	require.Subset(t, leader.proposePayload(leader.tip.Height).Transactions, [][]byte{user, highest})
+}
+
+func TestLeaderMergesMessagesAndValidatesEachTransactionOnce(t *testing.T) {
+	node := newModelNode(t, 0)
+	late := node.newTransactions(10, newSender, 1, lightCost)
+	for from := range quorum.ValidatorIndex(3) {
+		node.queueTransactions(mempool.KindForwarded, 1+from, node.newTransactions(5, newSender, 1, lightCost)...)
+		node.queueTransactions(mempool.KindRelayed, 1+from, late...)
+	}
+	node.validateQueued()
+	node.forwardTransactions(1, late...)
+	require.Len(t, node.commitProposal().Transactions(), 25)
+	node.forwardTransactions(1, late...)
+	require.Equal(t, []int{25}, node.decodedBatches)
+}
+
+func TestRelaysAndForwardedTransactionsEachGetHalfOfTheValidation(t *testing.T) {
+	node := newModelNode(t, 0)
+	for from := range quorum.ValidatorIndex(3) {
+		node.queueTransactions(mempool.KindRelayed, 1+from, node.newTransactions(1000, newSender, 1, lightCost)...)
+	}
+	forwarded := node.newTransactions(1000, newSender, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 1, forwarded...)
+	node.runJob()
+	node.runJob()
+	pooledCount := node.path.GetStatus().PeerTransactionCount
+	require.True(t, node.isPooled(forwarded[pooledCount/2-1]))
+	require.False(t, node.isPooled(forwarded[pooledCount/2]))
+}
+
+func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {
+	const batchLength = 50
+	node := newTestNode(t)
+	node.leaders = []quorum.ValidatorIndex{1}
+	var messages [][]byte
+	for sender := range 4 {
+		for nonce := range uint64(batchLength) {
+			node.submitTransaction(node.signTransfer(sender, nonce))
+		}
+		node.runFor(10 * time.Millisecond)
+		messages = append(messages, node.sent[0].encoding)
+	}
+	node.resetPath()
+	countUsedHints := func(from quorum.ValidatorIndex, messages ...[]byte) int {
+		node.hintBytes = 0
+		for _, message := range messages {
+			require.NoError(t, node.path.ReceiveMessage(from, message))
+		}
+		node.validateQueued()
+		return node.hintBytes / senderhint.Size
+	}
+	messages[0][len(messages[0])-1]++
+	require.Equal(t, batchLength, countUsedHints(1, messages[0]))
+	require.Len(t, node.invalidErrors, 1)
+	require.ErrorIs(t, node.invalidErrors[0], errkind.ErrInvalid)
+	require.Zero(t, countUsedHints(1, messages[1]))
+	require.Equal(t, 2*batchLength, countUsedHints(2, messages[2:]...), "the queued messages of a busy peer")
+	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 4*batchLength)
+}
+
+func TestInvalidTransactionDropsOnlyTheQueueOfItsPeer(t *testing.T) {
+	node := newModelNode(t, 0)
+	honest := node.newTransactions(300, newSender, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 1, append([][]byte{{0xff}}, node.newTransactions(1000, newSender, 1, lightCost)...)...)
+	node.forwardTransactions(2, honest...)
+	require.Len(t, node.invalidErrors, 1)
+	require.True(t, node.isPooled(honest[len(honest)-1]))
+	require.Less(t, node.path.GetStatus().PeerTransactionCount, 500)
+}
+
+func TestValidatorBecomesTheEntryNodeOfAFollowersTransaction(t *testing.T) {
+	node := newModelNode(t, 1)
+	raw := node.newTransaction(1, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, followerIndex, raw)
+	require.Equal(t, forwardedByRecipient{0: {raw}}, node.runFor(blockInterval))
+	require.ErrorIs(t, node.path.ReceiveMessage(followerIndex, mempool.EncodeMessages(mempool.KindRelayed, [][]byte{raw})[0]), errkind.ErrInvalid)
+}
+
+func TestFollowerTriesEveryUpstreamAndKeepsThoseThatWork(t *testing.T) {
+	node := newModelNode(t, followerIndex)
+	node.leaders = []quorum.ValidatorIndex{0, 1, 3}
+	raw := node.newTransaction(1, 1, lightCost)
+	node.submitTransaction(raw)
+	require.Len(t, node.runFor(retryInterval), 2)
+	require.ElementsMatch(t, node.leaders, slices.Collect(maps.Keys(node.runFor(6*retryInterval))))
+	node.commitTransactions(raw)
+
+	isUsed := make(map[quorum.ValidatorIndex]bool)
+	for range 8 {
+		raw = node.newTransaction(1, 1, lightCost)
+		node.submitTransaction(raw)
+		for upstream := range node.runFor(retryInterval) {
+			isUsed[upstream] = true
+		}
+		node.commitTransactions(raw)
+	}
+	require.Len(t, isUsed, 2)
+}
+
+func TestFollowerSendsNoFasterThanItsUpstreamReadsAndAHighTipFirst(t *testing.T) {
+	const upstreamBytesPerSecond = 2 << 20
+	node := newModelNode(t, followerIndex)
+	node.leaders = []quorum.ValidatorIndex{0}
+	node.advanceTime(0)
+	burst := node.newTransactions(300, 1, 1, lightCost, setModelDataBytes(20_000))
+	for _, raw := range burst {
+		node.submitTransaction(raw)
+	}
+	forwarded := node.runFor(blockInterval)[0]
+	urgent := node.newTransaction(2, 9, lightCost)
+	node.submitTransaction(urgent)
+	forwarded = append(forwarded, node.runFor(blockInterval)[0]...)
+	require.Contains(t, forwarded, urgent)
+	forwarded = append(forwarded, node.runFor(4*time.Second - 2*blockInterval)[0]...)
+	require.LessOrEqual(t, len(slices.Concat(forwarded...)), 4*upstreamBytesPerSecond)
+	require.True(t, slices.ContainsFunc(forwarded, func(raw []byte) bool { return slices.Equal(raw, burst[len(burst)-1]) }))
+}
