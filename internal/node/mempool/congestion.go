@@ -35,6 +35,8 @@ type payment struct {
 type recentBlock struct {
 	duration         time.Duration
 	transactionCount int
+	// localCost is the work of this node's submissions, if isFull.
+	localCost time.Duration
 	// payments is nil unless isFull.
 	isFull   bool
 	payments []payment
@@ -48,6 +50,8 @@ type congestion struct {
 	blocks []recentBlock
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
+	// oldestAge is the highest age of a submission.
+	oldestAge time.Duration
 	// refusedTips has the highest tip of a submission of maxQueueAge, by its sender's round in the turn list.
 	refusedTips map[int]int64
 	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
@@ -92,7 +96,7 @@ func (c *congestion) hasFullBlock() bool {
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	c.refusedTips, c.isHeavy, c.isRepetition, c.unappliedTime = nil, nil, nil, 0
+	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
 	if !c.hasFullBlock() || p.local.count == 0 {
 		return
 	}
@@ -124,6 +128,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
 			}
 		}
 	}
+	c.oldestAge = max(c.oldestAge, oldestAge)
 	if oldestAge >= maxQueueAge {
 		round := getRound(p.estimator.getUsage(a.address) + cost + waitingCost)
 		c.refusedTips[round] = max(c.refusedTips[round], tip)

@@ -21,6 +21,72 @@ func (p *Pool) TakeAdmitted() []*Entry {
 	return admitted
 }
 
+// SplitBacklog divides queued into the submissions that the leader needs now, and those that can wait here. Some wait only
+// while full blocks have delayed a submission for half a window. The leader is the busiest machine, and this keeps it from
+// validating more than blocks can take, or a high tip from queueing there behind a backlog.
+func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	remainingCost, isLimited := p.computeForwardingLimit()
+	if !isLimited {
+		return queued, nil
+	}
+	isQueued := make(map[*Entry]bool, len(queued))
+	for _, e := range queued {
+		isQueued[e] = true
+	}
+	for next := range p.scheduleSubmissions(func(e *Entry) bool { return e.submission != nil }, p.isOrdered).drain {
+		if remainingCost <= 0 {
+			break
+		}
+		remainingCost -= p.capacity.ComputeCost(next.Estimate.Work.Work)
+		if isQueued[next.Entry] {
+			needed = append(needed, next.Entry)
+			delete(isQueued, next.Entry)
+		}
+	}
+	// A submission that has no rank here may be executable at the leader, which gets other nonces from other entry nodes.
+	unrankedNonces := make(map[*account]uint64)
+	for _, e := range queued {
+		if e.account == nil || !isQueued[e] {
+			continue
+		}
+		if _, isKnown := unrankedNonces[e.account]; !isKnown {
+			unrankedNonces[e.account] = p.findUnrankedNonce(e.account)
+		}
+		if e.nonce >= unrankedNonces[e.account] {
+			needed = append(needed, e)
+		} else {
+			held = append(held, e)
+		}
+	}
+	return needed, held
+}
+
+// computeForwardingLimit returns the work of this node's unordered submissions that the leader should hold. It follows
+// this node's traffic: it is what recent full blocks took, and an equal share of two windows.
+func (p *Pool) computeForwardingLimit() (limit time.Duration, isLimited bool) {
+	c := &p.congestion
+	// A new leader's first blocks may precede the forwarded backlog. Further ones with room show that it needs more.
+	latest := c.blocks[max(len(c.blocks)-int(p.capacity.CountWindowBlocks()/2), 0):]
+	if c.oldestAge < p.capacity.Window/2 || !slices.ContainsFunc(latest, func(block recentBlock) bool { return block.isFull }) {
+		return 0, false
+	}
+	for _, block := range c.blocks {
+		limit += block.localCost
+	}
+	return limit + 2*p.capacity.Window/time.Duration(len(p.peers)), true
+}
+
+// findUnrankedNonce returns the first nonce of a that is neither ordered nor in a Schedule.
+func (p *Pool) findUnrankedNonce(a *account) uint64 {
+	nonce := p.findUnorderedNonce(a)
+	for chain := a.startChain(nonce, p.head.Load()); chain.entry != nil && !chain.isRestricted; chain.advance() {
+		nonce++
+	}
+	return nonce
+}
+
 // MarkForwarded records that entries are being sent, and returns those that are still pooled and that no payload holds.
 func (p *Pool) MarkForwarded(entries []*Entry) (unordered []*Entry) {
 	p.mutex.Lock()
@@ -48,11 +114,11 @@ func (p *Pool) ListUnordered(minAge time.Duration) (unordered []*Entry) {
 		return e.submission != nil && !p.isOrdered(e) && now.Sub(e.submission.admittedAt) >= minAge
 	}
 	isListed := make(map[*Entry]bool)
-	p.scheduleSubmissions(isDue, p.isOrdered).drain(func(next *Candidate) {
+	for next := range p.scheduleSubmissions(isDue, p.isOrdered).drain {
 		if isDue(next.Entry) {
 			unordered, isListed[next.Entry] = append(unordered, next.Entry), true
 		}
-	})
+	}
 	executableCount := len(unordered)
 	for _, a := range p.table.accounts {
 		if !slices.ContainsFunc(a.entries, isDue) {
@@ -104,9 +170,9 @@ func (p *Pool) ListWaiting(minAge time.Duration) (waiting []Waiting) {
 	}
 	// The first executable submission decides, so an old one behind a gap does not make its sender's others late.
 	isSenderDue := make(map[*account]bool)
-	p.scheduleSubmissions(isDue, isServed).drain(func(next *Candidate) {
+	for next := range p.scheduleSubmissions(isDue, isServed).drain {
 		if next.submission == nil {
-			return
+			continue
 		}
 		if isSenderDue[next.account] || isDue(next.Entry) {
 			isSenderDue[next.account] = true
@@ -114,6 +180,6 @@ func (p *Pool) ListWaiting(minAge time.Duration) (waiting []Waiting) {
 				Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt, Cost: p.capacity.ComputeCost(next.Estimate.Work.Work),
 			})
 		}
-	})
+	}
 	return waiting
 }

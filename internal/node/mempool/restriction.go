@@ -63,8 +63,12 @@ func (r *restriction) addBlock(parent, block *execution.Block, capacity *protoco
 }
 
 func isSenderStateError(reason error) bool {
-	return errors.Is(reason, core.ErrNonceTooLow) || errors.Is(reason, core.ErrNonceTooHigh) ||
-		errors.Is(reason, core.ErrInsufficientFunds) || errors.Is(reason, core.ErrInsufficientFundsForTransfer)
+	return errors.Is(reason, core.ErrNonceTooLow) || errors.Is(reason, core.ErrNonceTooHigh) || IsBalanceError(reason)
+}
+
+// IsBalanceError reports whether execution skipped an entry with reason because its sender could not afford it.
+func IsBalanceError(reason error) bool {
+	return errors.Is(reason, core.ErrInsufficientFunds) || errors.Is(reason, core.ErrInsufficientFundsForTransfer)
 }
 
 // IsRestricted reports whether delegated senders were restricted after the block at height, which is one of the last 256 executed ones.

@@ -145,8 +145,8 @@ func (s *Schedule) removeFromHeap(c *Candidate, list protocol.List) {
 	}
 }
 
-// drain calls visit for the entries in about the order in which full blocks would execute them.
-func (s *Schedule) drain(visit func(*Candidate)) {
+// drain is an iterator over the entries in about the order in which full blocks would execute them.
+func (s *Schedule) drain(yield func(*Candidate) bool) {
 	var tipLead time.Duration
 	for s.HasCandidate(protocol.TipList) {
 		list, sign := protocol.TipList, time.Duration(1)
@@ -155,7 +155,9 @@ func (s *Schedule) drain(visit func(*Candidate)) {
 		}
 		next := s.GetFirst(list)
 		tipLead += sign * s.pool.capacity.ComputeCost(next.Estimate.Work.Work)
-		visit(next)
+		if !yield(next) {
+			return
+		}
 		s.Advance(next, list)
 	}
 }

@@ -172,7 +172,7 @@ func (s *Server) serveAdvice(ctx context.Context, id pinapi.BlockID, read chainR
 		if !isBlockTag(id) {
 			return read(ctx, chain)
 		}
-		result, err := read(ctx, snapshot{executed: chain.executed, latest: chain.latest})
+		result, err := read(ctx, snapshot{epochs: chain.epochs, executed: chain.executed, latest: chain.latest})
 		if err != nil && ctx.Err() == nil && !errors.Is(err, errkind.ErrCorrupt) {
 			return nil, cmp.Or(chain.checkConfirmed(), err)
 		}

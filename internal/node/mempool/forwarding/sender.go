@@ -129,11 +129,22 @@ func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
 func (s *Sender) queueRetries(hasBacklog bool) {
 	maxBytes := maxRetryBytes
 	if s.isFollower() {
+		if hasBacklog {
+			return
+		}
 		maxBytes = upstreamBytesPerSecond / 2 // The other half is for new submissions.
 	}
-	if !hasBacklog {
-		s.queue = append(s.queue, limitBytes(s.pool.ListUnordered(retryInterval/2), maxBytes)...)
+	isQueued := s.indexQueue()
+	retries := limitBytes(s.pool.ListUnordered(retryInterval/2), maxBytes)
+	s.queue = append(s.queue, slices.DeleteFunc(retries, func(e *mempool.Entry) bool { return isQueued[e] })...)
+}
+
+func (s *Sender) indexQueue() map[*mempool.Entry]bool {
+	isQueued := make(map[*mempool.Entry]bool, len(s.queue))
+	for _, e := range s.queue {
+		isQueued[e] = true
 	}
+	return isQueued
 }
 
 // limitBytes returns the first entries up to maxBytes, and at least one.
@@ -149,11 +160,13 @@ func limitBytes(entries []*mempool.Entry, maxBytes int) []*mempool.Entry {
 func (s *Sender) sendBatch(now time.Time) {
 	load := s.pool.GetLoad()
 	pause := max(time.Duration(load*float64(s.config.Network.ValidatorSet.Size())*float64(time.Second)/leaderMessageRate), minBatchInterval)
-	batch := s.queue
+	var batch []*mempool.Entry
 	if s.isFollower() {
 		batch = s.selectUpstreamBatch()
+		s.queue = s.queue[len(batch):]
+	} else if batch, s.queue = s.pool.SplitBacklog(s.queue); len(s.queue) > 0 {
+		pause = max(pause, s.pool.GetCapacity().BlockInterval/2) // Each split ranks the backlog again.
 	}
-	s.queue = s.queue[len(batch):]
 	messages := encodeBatch(s.pool.MarkForwarded(batch))
 	byteCount := 0
 	for _, message := range messages {
@@ -175,10 +188,7 @@ func (s *Sender) selectUpstreamBatch() []*mempool.Entry {
 	if batch := limitBytes(s.queue, mempool.MaxMessageBytes); len(batch) == len(s.queue) {
 		return batch
 	}
-	isQueued := make(map[*mempool.Entry]bool)
-	for _, e := range s.queue {
-		isQueued[e] = true
-	}
+	isQueued := s.indexQueue()
 	s.queue = slices.DeleteFunc(s.pool.ListUnordered(0), func(e *mempool.Entry) bool { return !isQueued[e] })
 	return limitBytes(s.queue, mempool.MaxMessageBytes)
 }
