@@ -95,11 +95,9 @@ func New(config Config) *Simulation {
 	genesis := protocol.NewGenesis(1, genesisTimestamp, bitcoin.Regtest, s.external.tree.Genesis().Ref(), nil)
 	genesis.InitialRulesVersion = cmp.Or(config.RulesVersion, genesis.InitialRulesVersion)
 	if genesis.InitialRulesVersion >= protocol.MinWindowRulesVersion {
-		genesis.Limits.BlockIntervalMilliseconds = uint64(config.BlockInterval.Milliseconds())
+		genesis.SetLimits(protocol.BlockLimits{BlockIntervalMilliseconds: uint64(config.BlockInterval.Milliseconds())})
 	}
 	if config.Machines != nil {
-		// The links carry the default limit in the default interval, and proportionally more in a longer one.
-		genesis.Limits.TransactionBytes *= uint64(max(config.BlockInterval/protocol.DefaultBlockInterval, 1))
 		genesis.Limits.TransactionBytes /= uint64(config.PayloadScale)
 	}
 	set, _ := quorum.NewSetWithScheme(config.ValidatorCount, chargingScheme{simulation: s}, nil)

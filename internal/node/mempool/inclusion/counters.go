@@ -5,7 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -26,9 +29,9 @@ type counters struct {
 
 func (c *counters) getWait() time.Duration { return c.idle + c.order }
 
-// addBlock counts a block that lacks a transaction with the effective tip tip.
-func (c *counters) addBlock(block *blockFacts, tip int64) {
-	if !block.isFull {
+// addBlock counts a block that lacks transaction. tip is the lowest effective tip of it and its predecessors.
+func (c *counters) addBlock(block *blockFacts, transaction *execution.Transaction, tip int64) {
+	if !block.isFull && transaction.Gas() <= block.gasRoom && len(transaction.Raw) <= block.byteRoom {
 		c.idle += block.duration
 		return
 	}
@@ -49,7 +52,10 @@ type blockFacts struct {
 	duration           time.Duration
 	acknowledgedHeight protocol.Height
 	observedAt         time.Time
-	// levels ascend in tip. They are empty unless isFull.
+	// gasRoom and byteRoom are what the block left of the limits. Under low limits, a block that is not full can lack room for a large transaction.
+	gasRoom  uint64
+	byteRoom int
+	// levels ascend in tip. They are empty if the block has room for any transaction.
 	levels []tipLevel
 }
 
@@ -59,7 +65,11 @@ func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, now time
 		isFull: capacity.IsFull(usage), duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
 		acknowledgedHeight: capacity.GetAcknowledgedHeight(&block.Payload), observedAt: now,
 	}
-	if !facts.isFull {
+	facts.gasRoom, facts.byteRoom = usage.GasLimit-usage.GasUsed, int(capacity.Limits.TransactionBytes)
+	for _, transaction := range block.Transactions() {
+		facts.byteRoom -= int(transaction.Size())
+	}
+	if !facts.isFull && facts.gasRoom >= params.MaxTxGas && facts.byteRoom >= mempool.MaxMessageBytes {
 		return facts
 	}
 	for _, entry := range execution.SummarizeBlock(capacity, block).Entries {

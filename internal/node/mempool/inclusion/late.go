@@ -41,7 +41,7 @@ func (m *Monitor) estimateWait(submission mempool.Waiting) time.Duration {
 	since := slices.MaxFunc([]time.Time{submission.AdmittedAt, m.leaderChangedAt}, time.Time.Compare).Add(proposalTimeout)
 	for _, block := range m.recentBlocks {
 		if !block.observedAt.Before(since) && block.acknowledgedHeight >= m.witnessed.inheritedHeight {
-			estimate.addBlock(block, submission.Tip)
+			estimate.addBlock(block, submission.Transaction, submission.Tip)
 		}
 	}
 	return estimate.getWait()
@@ -98,7 +98,7 @@ func (m *Monitor) selectLateItems(now time.Time) (items [][]byte) {
 	waiting, isDue, declaredAt := m.listWaiting(0), make(map[common.Address]bool), make(map[common.Hash]time.Time)
 	for _, submission := range waiting {
 		var last counters
-		last.addBlock(m.recentBlocks[len(m.recentBlocks)-1], submission.Tip)
+		last.addBlock(m.recentBlocks[len(m.recentBlocks)-1], submission.Transaction, submission.Tip)
 		wait, previous := m.estimateWait(submission), m.late.declaredAt[submission.Hash()]
 		if wait+last.getWait() > 0 && now.Sub(previous) >= max(witnessTimeout, wait*2/3) {
 			isDue[submission.Sender] = true

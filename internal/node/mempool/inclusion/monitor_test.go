@@ -58,6 +58,18 @@ func TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader(t *testing.T) {
 	}
 }
 
+func TestBlockWithoutRoomForALargeTransactionIsFullForIt(t *testing.T) {
+	for dataBytes, isExcused := range map[int]bool{0: false, 100 << 10: true} {
+		h := newHarness(t)
+		h.capacity.Limits.TransactionBytes = 128 << 10
+		h.declareLate(spec{DataBytes: dataBytes})
+		for range 10 {
+			h.addBlock(h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Tip: ordinaryTip, DataBytes: 40 << 10}))
+		}
+		require.Equal(t, isExcused, h.GetWait() == 0)
+	}
+}
+
 func TestTransactionHasTheLowestTipOfItsPredecessors(t *testing.T) {
 	h := newHarness(t)
 	h.declareLate(spec{Tip: 1}, spec{Nonce: 1, Tip: 10 * ordinaryTip})
@@ -259,7 +271,7 @@ func TestOrderCounterMatchesASum(t *testing.T) {
 				}
 			}
 			actual := counters{order: time.Second}
-			actual.addBlock(h.recentBlocks[len(h.recentBlocks)-1], tip)
+			actual.addBlock(h.recentBlocks[len(h.recentBlocks)-1], nil, tip)
 			require.InDelta(t, time.Second+expected-blockInterval*excusePercent/100, actual.order, float64(time.Millisecond), "tip %d, block %v", tip, tips)
 		}
 	}

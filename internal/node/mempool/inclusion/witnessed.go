@@ -153,13 +153,13 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 		sender.updateValidity(height-1, baseFee, isRestricted)
 		for _, t := range sender.transactions {
 			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= max(t.validHeight, w.inheritedHeight) {
-				t.addBlock(facts, t.tip)
+				t.addBlock(facts, t.Transaction, t.tip)
 			}
 		}
 	}
 	// An earlier transaction of the block can drain a delegated sender, which no leader can foresee.
 	for _, skipped := range block.Skipped {
-		if sender := w.byAddress[skipped.Sender]; sender != nil && sender.IsDelegated && !skipped.IsDeferred {
+		if sender := w.byAddress[skipped.Sender]; sender != nil && sender.IsDelegated && mempool.IsBalanceError(skipped.Reason) {
 			if position, isFound := sender.findNonce(skipped.Nonce); isFound {
 				sender.restartWaits(position)
 			}
