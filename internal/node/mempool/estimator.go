@@ -66,6 +66,8 @@ type estimator struct {
 	byClass lru.BasicLRU[callClass, *average]
 	// byMagnitude covers the first transaction of each class, and is the estimate for unknown classes.
 	byMagnitude [65]average
+	// overall covers all transactions, and is the estimate for one that the pool lacks.
+	overall average
 	// bySender takes precedence, so that a few senders with unusual work neither profit from the average of their class nor distort it.
 	bySender map[common.Address]*senderRecord
 	// undecayedTime is the chain time since the usages were last halved.
@@ -89,9 +91,13 @@ func (e *estimator) estimateUse(sender common.Address, o *offer) protocol.Entry 
 	} else if known, isKnown := e.byClass.Peek(o.class); isKnown {
 		expected = known
 	}
-	work := expected.TransactionWork
+	return expected.describeEntry(o)
+}
+
+func (a *average) describeEntry(o *offer) protocol.Entry {
+	work := a.TransactionWork
 	work.Bytes += int64(o.byteCount)
-	return protocol.Entry{Work: work, RunsAhead: work.Parallel > 0, GasLimit: o.gasLimit, GasUsed: min(uint64(expected.gasUsed), o.gasLimit), ByteCount: o.byteCount}
+	return protocol.Entry{Work: work, RunsAhead: work.Parallel > 0, GasLimit: o.gasLimit, GasUsed: min(uint64(a.gasUsed), o.gasLimit), ByteCount: o.byteCount}
 }
 
 func (p *Pool) estimateEntry(e *Entry) protocol.Entry {
@@ -106,6 +112,7 @@ func (p *Pool) estimateCost(e *Entry) time.Duration {
 func (e *estimator) addTransaction(sender common.Address, o *offer, work protocol.TransactionWork, gasUsed uint64, usage time.Duration) {
 	sample := average{TransactionWork: work, gasUsed: int64(gasUsed)}
 	sample.Bytes = max(sample.Bytes-int64(o.byteCount), 0)
+	e.overall.addSample(sample)
 	record := e.bySender[sender]
 	if record == nil || record.class != o.class {
 		e.getClassAverage(o.class, sample).addSample(sample)

@@ -59,7 +59,7 @@ func (v *View) EstimateEntry(e *Entry) protocol.Entry { return v.pool.estimateEn
 
 // EstimateUnknown returns a guess for a payload entry that is not pooled.
 func (v *View) EstimateUnknown(raw []byte) protocol.Entry {
-	return v.pool.estimator.estimateUse(common.Address{}, &offer{byteCount: len(raw)})
+	return v.pool.estimator.overall.describeEntry(&offer{byteCount: len(raw)})
 }
 
 // IsLate reports whether a witness holds the leader responsible for e, or for a later nonce of its sender.
