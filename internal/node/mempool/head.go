@@ -125,6 +125,11 @@ func (p *Pool) recordUsage(block *execution.Block) {
 // applyBlock removes the entries that block executed or ruled out. It reads no state.
 func (p *Pool) applyBlock(block *execution.Block) {
 	t, now := p.table, p.config.Now()
+	if payload := p.payloads.findPayload(block.PayloadHash()); payload != nil {
+		for _, index := range block.EntryIndexes {
+			t.markExecuted(payload.Transactions[index])
+		}
+	}
 	for index, transaction := range block.Transactions() {
 		a := t.accountByAddress[block.Senders[index]]
 		if a == nil {
@@ -135,7 +140,7 @@ func (p *Pool) applyBlock(block *execution.Block) {
 			if executed.submission != nil {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 			}
-			t.removeExecuted(executed)
+			t.removeEntry(executed, nil)
 		}
 		t.advanceNonce(a, transaction.Nonce()+1)
 		a.advancedAt = now

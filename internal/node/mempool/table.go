@@ -86,7 +86,7 @@ type table struct {
 	accountByAddress   map[common.Address]*account
 	accounts           []*account
 	lastSequence       uint64
-	// wasExecuted has the fingerprints of the entries that were executed since the last sweep, and then of those before it.
+	// wasExecuted has the fingerprints of the transactions that were executed since the last sweep, and then of those before it.
 	// Slower peers still send these.
 	wasExecuted [2]map[uint64]bool
 	// stale has the accounts whose state the next tick reads again.
@@ -113,10 +113,7 @@ func (t *table) isRecentlyExecuted(raw []byte) bool {
 	return t.wasExecuted[0][fingerprint] || t.wasExecuted[1][fingerprint]
 }
 
-func (t *table) removeExecuted(e *Entry) {
-	t.wasExecuted[0][maphash.Bytes(t.seed, e.Raw)] = true
-	t.removeEntry(e, nil)
-}
+func (t *table) markExecuted(raw []byte) { t.wasExecuted[0][maphash.Bytes(t.seed, raw)] = true }
 
 // listVariants returns the entries of sender with nonce. A change of the table invalidates the result.
 func (t *table) listVariants(sender common.Address, nonce uint64) []*Entry {

@@ -2,6 +2,7 @@ package transactionpath
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,9 @@ type LeaderPool struct {
 	receiver    *forwarding.Receiver
 	monitor     *inclusion.Monitor
 
-	validatorCount atomic.Int64
+	validatorCount, self atomic.Int64
+	// isLeading dates from the last tick.
+	isLeading bool
 	// currentAt is the time of the last tick at which execution was within a window of the network's.
 	currentAt time.Time
 	isLagging atomic.Bool
@@ -46,12 +49,14 @@ func New(config mempool.Config, environment mempool.Environment) *LeaderPool {
 		monitor: inclusion.New(config, environment, pool),
 	}
 	p.validatorCount.Store(int64(config.Network.ValidatorSet.Size()))
+	p.self.Store(int64(config.Self))
 	return p
 }
 
 // EnterEpoch implements Path. It must not overlap with ReceiveMessage.
 func (p *LeaderPool) EnterEpoch(network *protocol.Network, self quorum.ValidatorIndex) {
 	p.validatorCount.Store(int64(network.ValidatorSet.Size()))
+	p.self.Store(int64(self))
 	p.receiver.EnterEpoch(network)
 	p.Pool.EnterEpoch(network)
 	p.sender.EnterEpoch(network, self)
@@ -101,6 +106,11 @@ func (p *LeaderPool) Tick() (deadline time.Time, err error) {
 		return deadline, err
 	}
 	p.updateLag()
+	wasLeading := p.isLeading
+	p.isLeading = slices.Contains(p.config.NextLeaders(1), quorum.ValidatorIndex(p.self.Load()))
+	if wasLeading && !p.isLeading {
+		p.receiver.DropQueued()
+	}
 	deadline = p.sender.Tick()
 	receiverDeadline := p.receiver.Tick()
 	monitorDeadline, err := p.monitor.Tick()

@@ -222,12 +222,27 @@ func (r *Receiver) validateBatch() {
 func (r *Receiver) rejectQueue(queue *peerQueue, err error) {
 	r.mutex.Lock()
 	queue.hasSentWrongHint = queue.hasSentWrongHint || errors.Is(err, errWrongHint)
-	for half := range r.waiting {
-		if index := slices.Index(r.waiting[half], queue); index >= 0 {
-			r.waiting[half], queue.items = slices.Delete(r.waiting[half], index, index+1), nil
-			r.addWeight(queue, -queue.weight)
-		}
-	}
+	r.dropQueues(func(other *peerQueue) bool { return other == queue })
 	r.mutex.Unlock()
 	r.environment.ReportInvalid(queue.kind.GetChannel(), queue.from, err)
+}
+
+func (r *Receiver) dropQueues(isDropped func(*peerQueue) bool) {
+	for half := range r.waiting {
+		r.waiting[half] = slices.DeleteFunc(r.waiting[half], func(queue *peerQueue) bool {
+			if !isDropped(queue) {
+				return false
+			}
+			queue.items = nil
+			r.addWeight(queue, -queue.weight)
+			return true
+		})
+	}
+}
+
+// DropQueued follows the end of this validator's term, after which the next leader gets the same transactions.
+func (r *Receiver) DropQueued() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.dropQueues(func(*peerQueue) bool { return true })
 }
