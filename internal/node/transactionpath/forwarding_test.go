@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -193,4 +194,39 @@ func TestFollowerSendsNoFasterThanItsUpstreamReadsAndAHighTipFirst(t *testing.T)
 	forwarded = append(forwarded, node.runFor(4*time.Second - 2*blockInterval)[0]...)
 	require.LessOrEqual(t, len(slices.Concat(forwarded...)), 4*upstreamBytesPerSecond)
 	require.True(t, slices.ContainsFunc(forwarded, func(raw []byte) bool { return slices.Equal(raw, burst[len(burst)-1]) }))
+}
+
+func TestHighTipOvertakesTheUnvalidatedBacklogOfItsPeer(t *testing.T) {
+	node := newModelNode(t, 0)
+	node.commitFullBlocks(blockInterval, 5)
+	highest := node.newTransaction(newSender, 6, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 1, append(node.newTransactions(3000, newSender, 5, lightCost), highest)...)
+	node.runJob()
+	require.True(t, node.isPooled(highest))
+}
+
+func TestEntryNodeKeepsItsBacklogOnlyWhileBlocksAreFull(t *testing.T) {
+	const cost = time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(cost)
+	for _, raw := range node.newTransactions(1000, newSender, 5, cost) {
+		node.submitTransaction(raw)
+	}
+	node.commitFullBlocks(500*time.Millisecond, 5)
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.InDelta(t, 300, len(node.runFor(blockInterval)[2]), 1, "a quarter of two windows")
+
+	highest, lowest := node.newTransaction(newSender, 6, cost), node.newTransaction(newSender, 4, cost)
+	gapped := node.newTransaction(newSender, 4, cost, func(spec *mempooltest.Transaction) { spec.Nonce = 1 })
+	for _, raw := range [][]byte{highest, lowest, gapped} {
+		node.submitTransaction(raw)
+	}
+	require.Equal(t, [][]byte{highest, gapped}, node.runFor(blockInterval)[2])
+	node.commitTransactions()
+	node.commitTransactions()
+	node.sent = nil
+	for range 4 {
+		node.commitTransactions()
+	}
+	require.Len(t, node.listForwarded()[2], 701)
 }

@@ -99,6 +99,10 @@ func (d *driver) runFor(duration time.Duration) map[quorum.ValidatorIndex][][]by
 	for range duration / step {
 		d.advanceTime(step)
 	}
+	return d.listForwarded()
+}
+
+func (d *driver) listForwarded() map[quorum.ValidatorIndex][][]byte {
 	forwarded := make(map[quorum.ValidatorIndex][][]byte)
 	for _, message := range d.sent {
 		kind, items, err := mempool.DecodeMessage(message.encoding)

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -27,34 +28,46 @@ var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender 
 type item struct {
 	raw []byte
 	// hint is empty if the peer sent none.
-	hint  []byte
-	queue *peerQueue
+	hint []byte
+	from quorum.ValidatorIndex
+	kind mempool.MessageKind
 }
 
-// peerQueue has the unvalidated transactions of one peer and kind, in the peer's order, which puts the best of a backlog first.
+// queueClass has a bit for relayed transactions, and one for those that outbid the recent full blocks.
+type queueClass int
+
+const (
+	relayedClass queueClass = 1 << iota
+	outbiddingClass
+	classCount
+)
+
+// peerQueue has the unvalidated transactions of one peer and class, in the peer's order, which puts the best of a backlog first.
 type peerQueue struct {
-	from   quorum.ValidatorIndex
-	kind   mempool.MessageKind
 	items  []item
 	weight int
+}
+
+type peer struct {
+	queues [classCount]peerQueue
 	// hasSentWrongHint makes the receiver ignore the hints, because a wrong one also spoils those of other peers in its batch.
 	hasSentWrongHint bool
 }
 
 // Receiver is the side of the leader. It is safe for concurrent use.
 //
-// Forwarded and relayed transactions each get half of a batch while both wait, and the peers take turns within each half.
-// So a new leader starts with the best of every entry node's backlog, and relays that nobody pays for cannot displace the rest.
+// The classes that wait get equal shares of a batch, and the peers take turns within each. So a new leader starts with the
+// best of every entry node's backlog, a high tip overtakes that backlog, and relays that nobody pays for get at most half.
 type Receiver struct {
 	config      mempool.Config
 	environment mempool.Environment
 	pool        *mempool.Pool
 
 	mutex sync.Mutex
-	// forwarded and relayed are indexed by validator.
-	forwarded, relayed []peerQueue
-	// waiting has the non-empty queues in the order of their turns: the forwarded at index 0, and the relayed at index 1.
-	waiting [2][]*peerQueue
+	// peers is indexed by validator.
+	peers []peer
+	// waiting has the non-empty queues of each class in the order of their turns.
+	waiting [classCount][]*peerQueue
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
 	nextMergeAt                   time.Time
@@ -71,11 +84,7 @@ func NewReceiver(config mempool.Config, environment mempool.Environment, pool *m
 func (r *Receiver) EnterEpoch(network *protocol.Network) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.forwarded, r.relayed, r.waiting, r.queuedWeight = nil, nil, [2][]*peerQueue{}, 0
-	for from := range quorum.ValidatorIndex(network.ValidatorSet.Size()) {
-		r.forwarded = append(r.forwarded, peerQueue{from: from, kind: mempool.KindForwarded})
-		r.relayed = append(r.relayed, peerQueue{from: from, kind: mempool.KindRelayed})
-	}
+	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), [classCount][]*peerQueue{}, 0
 }
 
 // ReceiveBatch queues the result of mempool.SplitMessage for a validator's message of mempool.KindForwarded or
@@ -85,22 +94,27 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 	if len(missing) == 0 {
 		return
 	}
+	outbids := r.pool.NewOutbidTest()
 	r.mutex.Lock()
-	queue, waiting := &r.forwarded[from], &r.waiting[0]
-	if kind == mempool.KindRelayed {
-		queue, waiting = &r.relayed[from], &r.waiting[1]
-	}
 	wasIdle := r.queuedWeight == 0
 	for _, index := range missing {
+		var class queueClass
+		if kind == mempool.KindRelayed {
+			class |= relayedClass
+		}
+		if outbids(encodings[index]) {
+			class |= outbiddingClass
+		}
+		queue := &r.peers[from].queues[class]
 		if r.queuedWeight >= maxQueuedWeight && queue.weight >= mempool.MaxBatchWeight {
-			break
+			continue
 		}
 		if len(queue.items) == 0 {
-			*waiting = append(*waiting, queue)
+			r.waiting[class] = append(r.waiting[class], queue)
 		}
 		// A copy keeps one item from retaining its whole message, which the weight would not count.
-		queued := item{raw: slices.Clone(encodings[index]), queue: queue}
-		if len(hints) > 0 && !queue.hasSentWrongHint {
+		queued := item{raw: slices.Clone(encodings[index]), from: from, kind: kind}
+		if len(hints) > 0 && !r.peers[from].hasSentWrongHint {
 			queued.hint = slices.Clone(hints[index*senderhint.Size:][:senderhint.Size])
 		}
 		queue.items = append(queue.items, queued)
@@ -144,21 +158,25 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	defer r.mutex.Unlock()
 	r.pendingJobCount--
 	r.nextMergeAt = r.config.Now().Add(mergeDelay)
-	var weights [2]int
-	for r.queuedWeight > 0 && weights[0]+weights[1] < batchWeight {
-		half := 0
-		if len(r.waiting[0]) == 0 || len(r.waiting[1]) > 0 && weights[1] < weights[0] {
-			half = 1
+	// The next item has the kind with less weight, and within that the class with less.
+	var classWeights [classCount]int
+	sumKind := func(class queueClass) int { return classWeights[class] + classWeights[class^outbiddingClass] }
+	for r.queuedWeight > 0 && sumKind(0)+sumKind(relayedClass) < batchWeight {
+		class := classCount
+		for other := range classCount {
+			if len(r.waiting[other]) > 0 && (class == classCount || cmp.Or(sumKind(other)-sumKind(class), classWeights[other]-classWeights[class]) < 0) {
+				class = other
+			}
 		}
-		queue := r.waiting[half][0]
-		r.waiting[half] = r.waiting[half][1:]
+		queue := r.waiting[class][0]
+		r.waiting[class] = r.waiting[class][1:]
 		next := queue.items[0]
 		queue.items[0], queue.items = item{}, queue.items[1:]
 		if len(queue.items) > 0 {
-			r.waiting[half] = append(r.waiting[half], queue)
+			r.waiting[class] = append(r.waiting[class], queue)
 		}
 		batch = append(batch, next)
-		weights[half] += mempool.ComputeWeight(next.raw)
+		classWeights[class] += mempool.ComputeWeight(next.raw)
 		r.addWeight(queue, -mempool.ComputeWeight(next.raw))
 	}
 	return batch, r.queuedWeight > r.pendingJobCount*batchWeight
@@ -180,7 +198,7 @@ func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
 }
 
 func (r *Receiver) renewItem(next item) (isKnown bool) {
-	return len(r.pool.RenewPooled([][]byte{next.raw}, next.queue.kind == mempool.KindRelayed)) == 0
+	return len(r.pool.RenewPooled([][]byte{next.raw}, next.kind == mempool.KindRelayed)) == 0
 }
 
 func (r *Receiver) validateBatch() {
@@ -200,14 +218,14 @@ func (r *Receiver) validateBatch() {
 	for index, transaction := range r.environment.DecodeReceived(encodings, hints) {
 		next := batch[index]
 		if transaction == nil {
-			r.rejectQueue(next.queue, errkind.Invalidf("a transaction of %d bytes has an invalid encoding or signature", len(next.raw)))
+			r.rejectPeer(next, errkind.Invalidf("a transaction of %d bytes has an invalid encoding or signature", len(next.raw)))
 			continue
 		}
 		if verified := transaction.GetHint(); verified != nil && len(next.hint) > 0 && *verified != senderhint.Hint(next.hint) {
-			r.rejectQueue(next.queue, errWrongHint)
+			r.rejectPeer(next, errWrongHint)
 		}
 		if entry, err := r.pool.NewEntry(transaction); err == nil {
-			valid = append(valid, mempool.Received{Entry: entry, From: next.queue.from, IsRelayed: next.queue.kind == mempool.KindRelayed})
+			valid = append(valid, mempool.Received{Entry: entry, From: next.from, IsRelayed: next.kind == mempool.KindRelayed})
 		}
 	}
 	if err := r.pool.AdmitReceived(valid); err != nil {
@@ -218,18 +236,20 @@ func (r *Receiver) validateBatch() {
 	}
 }
 
-// rejectQueue follows a transaction or a hint that no honest peer sends. It drops the rest of queue.
-func (r *Receiver) rejectQueue(queue *peerQueue, err error) {
+// rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.
+func (r *Receiver) rejectPeer(invalid item, err error) {
 	r.mutex.Lock()
-	queue.hasSentWrongHint = queue.hasSentWrongHint || errors.Is(err, errWrongHint)
-	r.dropQueues(func(other *peerQueue) bool { return other == queue })
+	if errors.Is(err, errWrongHint) && int(invalid.from) < len(r.peers) {
+		r.peers[invalid.from].hasSentWrongHint = true
+	}
+	r.dropQueues(func(queue *peerQueue) bool { return queue.items[0].from == invalid.from })
 	r.mutex.Unlock()
-	r.environment.ReportInvalid(queue.kind.GetChannel(), queue.from, err)
+	r.environment.ReportInvalid(invalid.kind.GetChannel(), invalid.from, err)
 }
 
 func (r *Receiver) dropQueues(isDropped func(*peerQueue) bool) {
-	for half := range r.waiting {
-		r.waiting[half] = slices.DeleteFunc(r.waiting[half], func(queue *peerQueue) bool {
+	for class := range r.waiting {
+		r.waiting[class] = slices.DeleteFunc(r.waiting[class], func(queue *peerQueue) bool {
 			if !isDropped(queue) {
 				return false
 			}
