@@ -1,8 +1,10 @@
 package inclusion
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -133,18 +135,24 @@ func (m *Monitor) relayTransactions(now time.Time) {
 	m.witnessed.hasAdditions = false
 	// The leader may be about to propose the next block, and proposes more during relayTimeout.
 	firstHeight := m.getKnownHeight() + 1 + protocol.Height((relayTimeout+m.capacity.BlockInterval-1)/m.capacity.BlockInterval)
-	var items [][]byte
+	var due []*witnessedTransaction
 	for _, sender := range m.witnessed.senders {
 		for _, t := range sender.transactions {
 			if t.validHeight == neverValid {
 				t.firstHeight = 0 // The leader may drop it meanwhile.
 			} else if t.firstHeight == 0 || now.Sub(t.relayedAt) >= relayRepeatInterval {
-				items, t.relayedAt, m.relayedAt = append(items, t.Raw), now, now
+				due, t.relayedAt, m.relayedAt = append(due, t), now, now
 				if t.firstHeight == 0 {
 					t.firstHeight = firstHeight
 				}
 			}
 		}
+	}
+	// The leader validates in this order. A sender's tips never rise, so its nonces stay in order.
+	slices.SortStableFunc(due, func(a, b *witnessedTransaction) int { return cmp.Compare(b.tip, a.tip) })
+	items := make([][]byte, len(due))
+	for index, t := range due {
+		items[index] = t.Raw
 	}
 	if m.leaders[0] != m.config.Self {
 		m.environment.SendItems(mempool.KindRelayed, items, m.leaders[0])
