@@ -76,11 +76,12 @@ type SenderForecast struct {
 	IsUncertain bool
 }
 
-// NewSchedule returns the entries that can follow the payloads which forecasts describes. It omits uncertain senders.
+// NewSchedule returns the entries that can follow the payloads which forecasts describes. It omits uncertain senders
+// unless they are late, because a skipped entry costs the leader less than an omitted one.
 func (v *View) NewSchedule(forecasts map[common.Address]*SenderForecast) *Schedule {
 	return v.pool.newSchedule(func(a *account) (uint64, time.Duration, bool) {
 		if forecast := forecasts[a.address]; forecast != nil {
-			return max(forecast.Nonce, a.Nonce), forecast.Cost, !forecast.IsUncertain
+			return max(forecast.Nonce, a.Nonce), forecast.Cost, !forecast.IsUncertain || v.IsLate(a.entries[0])
 		}
 		return a.Nonce, 0, true
 	})
