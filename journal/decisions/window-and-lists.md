@@ -49,7 +49,7 @@ A lying leader cannot reach that lag, because the latest acknowledgement is a du
 | Window | Six intervals, at least 600 ms | With acknowledgements 3 or 6 blocks late the meter admits the full rate; with 12 it admits half, and with 60 a tenth (`TestSlowAcknowledgementsShrinkBlocksAndMakeThemFull`). |
 | Allowance for invalid entries | A quarter of an interval | About 1,000 entries. It is outside the window, so machines that are over four times slower than the rates fall behind under junk. A smaller one would stop the honest blocks that follow a cut. |
 | Payload bytes | 1.5 MiB | Computed: a relay of 150 validators sends 11 MB, or 90 ms at 1 Gbit/s. 4 MiB took 240 ms. |
-| Byte rate | 32 KiB for each ms | A mission transaction stores about 1,530 bytes, so the old rate capped the chain at 10,700 a second. |
+| Byte rate | 24 KiB for each ms | A mission transaction stores about 1,530 bytes, so the old rate capped the chain at 10,700 a second. |
 
 ## Costs
 

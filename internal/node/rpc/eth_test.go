@@ -160,7 +160,7 @@ func TestFeeMethods(t *testing.T) {
 	requireEqualJSON(t, [][]int{{0, 0, 0, 0}, {10, 20, 30, 40}}, history.Reward)
 	require.Equal(t, []*big.Int{block.BaseFee(), next.BaseFee()}, history.BaseFee[1:])
 	// After executiontest.BlockInterval, the budget is at its cap.
-	require.InDeltaSlice(t, []float64{0, float64(block.GetWorkReport().Paid.Total) / float64(protocol.GetCurrentRules().MaxBudget.Total)}, history.GasUsedRatio, 1e-6)
+	require.InDeltaSlice(t, []float64{0, float64(block.GetWorkReport().Paid.Total) / float64(protocol.NewCapacity(protocol.GetCurrentRules(), protocol.BlockLimits{}, 0).MaxBudget.Total)}, history.GasUsedRatio, 1e-6)
 	require.Len(t, mustSucceed(node.client.FeeHistory(ctx, 1<<40, nil, nil))(t).GasUsedRatio, 3)
 	require.Equal(t, 2*block.BaseFee().Int64()+idleTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
 }

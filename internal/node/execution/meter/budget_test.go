@@ -176,7 +176,7 @@ func TestConflictingTransactionsGetTheBudgetOfOneCore(t *testing.T) {
 		return len(block.Receipts)
 	}
 	h := newHarness(t, newCounter(), 4)
-	serialCount := rules.MaxBudget.Serial / int64(rules.MinParallelGas)
+	serialCount := h.Network.GetCapacity(0).MaxBudget.Serial / int64(rules.MinParallelGas)
 	parallelCount := serialCount * int64(rules.ParallelWorkerCount)
 	require.InDelta(t, serialCount, countIncluded(h, rules.MinParallelGas, 1), 2)
 	require.InDelta(t, parallelCount, countIncluded(h, rules.MinParallelGas, entryCount), 4)
