@@ -21,7 +21,6 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func requireEqualJSON(t *testing.T, expected, actual any) {
@@ -159,8 +158,9 @@ func TestFeeMethods(t *testing.T) {
 	require.EqualValues(t, 1, history.OldestBlock.Int64())
 	requireEqualJSON(t, [][]int{{0, 0, 0, 0}, {10, 20, 30, 40}}, history.Reward)
 	require.Equal(t, []*big.Int{block.BaseFee(), next.BaseFee()}, history.BaseFee[1:])
-	// After executiontest.BlockInterval, the budget is at its cap.
-	require.InDeltaSlice(t, []float64{0, float64(block.GetWorkReport().Paid.Total) / float64(protocol.NewCapacity(protocol.GetCurrentRules(), protocol.BlockLimits{}, 0).MaxBudget.Total)}, history.GasUsedRatio, 1e-6)
+	usage := block.GetWorkReport()
+	expectedRatio := node.Network.GetCapacity(0).ComputeCost(usage.Paid).Seconds() * 1000 / float64(usage.ElapsedMilliseconds)
+	require.InDeltaSlice(t, []float64{0, expectedRatio}, history.GasUsedRatio, 1e-5) // The ratio counts whole microseconds.
 	require.Len(t, mustSucceed(node.client.FeeHistory(ctx, 1<<40, nil, nil))(t).GasUsedRatio, 3)
 	require.Equal(t, 2*block.BaseFee().Int64()+idleTip, mustSucceed(node.client.SuggestGasPrice(ctx))(t).Int64())
 }

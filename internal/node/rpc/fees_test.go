@@ -40,7 +40,8 @@ func TestSuggestedFeesOutbidTheLoadThatFillsTheBudget(t *testing.T) {
 		history := mustSucceed(node.client.FeeHistory(ctx, 3, nil, []float64{20}))(t)
 		requireEqualJSON(t, [][]int64{{expectedLowReward}, {expectedLowReward}, {expectedLowReward}}, history.Reward)
 	}
-	fullBlockWork := intervalMilliseconds * protocol.GetCurrentRules().WorkPerMillisecond.Serial
+	// A block is full only above the rate.
+	fullBlockWork := intervalMilliseconds * protocol.GetCurrentRules().WorkPerMillisecond.Serial * 103 / 100
 
 	executeBlocks(6, fullBlockWork/8)
 	requireSuggestion(idleTip, hostileTip)

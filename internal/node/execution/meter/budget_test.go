@@ -257,7 +257,7 @@ func TestRunsOfCutEntriesAreRateLimited(t *testing.T) {
 	t.Parallel()
 	const paidHeight, cutHeight, runDuration = 101, 102, 100 * time.Millisecond
 	code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).StaticCall(nil, system.Address, 0, 36, 0, 0).Op(vm.INVALID)
-	h, binding := newHarness(t, workload{code: code.Bytes()}, 4, setBlockInterval(5)), contracts.NewIExternalChain()
+	h, binding := newHarness(t, workload{code: code.Bytes()}, 4, setBlockInterval(4)), contracts.NewIExternalChain()
 	var cutRunCount atomic.Int64
 	h.Config.Views = hookedViews{Views: h.Config.Views, onGetHeader: func(height bitcoin.Height) {
 		if height == cutHeight {
