@@ -118,11 +118,11 @@ func (d Deployment) ListDepositSchemes(chainID uint64) (schemes []DepositScheme,
 		return nil, fmt.Errorf("custodian_keys has %d entries, expected 1..%d", count, math.MaxUint8+1)
 	}
 	for keyVersion, encoding := range d.CustodianKeys {
-		key, err := btcec.ParsePubKey(encoding)
+		keys, err := ParseKeySet(encoding)
 		if err != nil {
 			return nil, fmt.Errorf("custodian_keys[%d]: %w", keyVersion, err)
 		}
-		schemes = append(schemes, DepositScheme{ChainID: chainID, Contract: d.Lend, KeyVersion: uint8(keyVersion), CustodianKey: key})
+		schemes = append(schemes, DepositScheme{ChainID: chainID, Contract: d.Lend, KeyVersion: uint8(keyVersion), Keys: keys})
 	}
 	return schemes, nil
 }

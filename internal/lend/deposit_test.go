@@ -99,7 +99,7 @@ func TestKeyRotationKeepsEarlierAddressesValid(t *testing.T) {
 	f.requireSuccess(f.operator.AddCustodianKey(ctx, newKey))
 	require.ErrorContains(t, f.deployment.CheckCurrent(ctx, f.Node), "custodian_keys")
 
-	f.scheme.KeyVersion, f.scheme.CustodianKey = 1, newKey
+	f.scheme.KeyVersion, f.scheme.Keys = 1, lend.NewSingleKeySet(newKey)
 	f.requireSuccess(f.claimDeposit(f.borrower, f.confirmPayment(coin).getOutpoint(0)))
 	f.requireRevert("ScriptMismatch")(f.claimDeposit(f.borrower, earlier.getOutpoint(0)))
 	f.requireSuccess(f.borrower.ClaimDeposit(ctx, f.borrower.Address(), 0, earlier.getOutpoint(0)))

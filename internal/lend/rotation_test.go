@@ -22,7 +22,7 @@ func (f *fixture) addKey() {
 	_, key := btcec.PrivKeyFromBytes([]byte{f.scheme.KeyVersion + 2})
 	f.requireSuccess(f.operator.AddCustodianKey(f.t.Context(), key))
 	f.borrower.Deployment.CustodianKeys = append(f.borrower.Deployment.CustodianKeys, key.SerializeCompressed())
-	f.scheme.KeyVersion, f.scheme.CustodianKey = f.scheme.KeyVersion+1, key
+	f.scheme.KeyVersion, f.scheme.Keys = f.scheme.KeyVersion+1, lend.NewSingleKeySet(key)
 }
 
 // migrateDeposit returns the unmined migration of an output of deposit.

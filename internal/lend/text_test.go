@@ -131,7 +131,7 @@ func TestLoadKeyAcceptsEditedFiles(t *testing.T) {
 func TestDepositAddressIsPayableAndSpendableByTheCustodian(t *testing.T) {
 	const value = 50_000
 	privateKey, publicKey := btcec.PrivKeyFromBytes([]byte{1})
-	scheme, account := DepositScheme{ChainID: 1, CustodianKey: publicKey}, common.Address{1}
+	scheme, account := DepositScheme{ChainID: 1, Keys: NewSingleKeySet(publicKey)}, common.Address{1}
 	script, witnessScript := scheme.BuildOutputScript(account), scheme.BuildWitnessScript(account)
 	text := FormatScript(script, &chaincfg.RegressionNetParams)
 	parsed, err := ParseExternalAddress(text, &chaincfg.RegressionNetParams)

@@ -55,7 +55,7 @@ func newNetwork(t testing.TB) *network {
 		n.ExecuteCalls(operatorIndex, call.To, call.Data)
 	}
 	n.deploymentHeight = n.getHeight()
-	n.scheme = lend.DepositScheme{ChainID: n.Network.ChainID, Contract: deployment.Lend, CustodianKey: custodianKey}
+	n.scheme = lend.DepositScheme{ChainID: n.Network.ChainID, Contract: deployment.Lend, Keys: lend.NewSingleKeySet(custodianKey)}
 	n.book = &record.LoanBook{
 		Lend: deployment.Lend, Token: deployment.Token, Probe: crypto.CreateAddress(operator, uint64(len(calls))), Operator: operator,
 		CustodianKey: custodianKey.SerializeCompressed(), Parameters: parameters.Risk, Price: parameters.Price, PoolBalance: parameters.PoolAmount,

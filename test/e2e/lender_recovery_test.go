@@ -19,7 +19,7 @@ import (
 func (n *lenderNetwork) deployReleasedContract() {
 	scheme, err := n.lending.Deployment.GetDepositScheme(0)
 	require.NoError(n.t, err)
-	parameters := lend.DefaultParameters(scheme.CustodianKey)
+	parameters := lend.DefaultParameters(scheme.Keys.Signers.Keys[0])
 	parameters.Risk.MaxPinAge = 3600
 	deployment, err := lendtest.DeployReleased(n.t.Context(), n.validator, n.lending.Keys[layout.OperatorAccount], parameters)
 	require.NoError(n.t, err)

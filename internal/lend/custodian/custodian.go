@@ -248,7 +248,7 @@ func (c *custodian) assignSigners() error {
 	for index, signer := range append([]Signer{NewKeySigner(c.Key)}, c.Signers...) {
 		isAssigned := false
 		for _, scheme := range c.schemes {
-			if scheme.CustodianKey.IsEqual(signer.PublicKey) {
+			if scheme.Keys.Signers.HasKey(signer.PublicKey) {
 				c.signerByKeyVersion[scheme.KeyVersion], isAssigned = signer, true
 			}
 		}

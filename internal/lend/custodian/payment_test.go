@@ -19,7 +19,7 @@ import (
 
 func TestFeeAndDustRules(t *testing.T) {
 	key, publicKey := btcec.PrivKeyFromBytes([]byte{1})
-	scheme, account := lend.DepositScheme{CustodianKey: publicKey}, common.Address{}
+	scheme, account := lend.DepositScheme{Keys: lend.NewSingleKeySet(publicKey)}, common.Address{}
 	for name, test := range map[string]struct {
 		payeeValue, surplusValue uint64
 		sendCount                int
@@ -61,7 +61,7 @@ func TestFeeAndDustRules(t *testing.T) {
 
 func TestEveryPaymentPassesTheRelayPolicy(t *testing.T) {
 	key, publicKey := btcec.PrivKeyFromBytes([]byte{1})
-	scheme, account := lend.DepositScheme{CustodianKey: publicKey}, common.Address{}
+	scheme, account := lend.DepositScheme{Keys: lend.NewSingleKeySet(publicKey)}, common.Address{}
 	minDeposit := lend.DefaultParameters(publicKey).Risk.MinDepositValue
 	propertytest.Check(t, func(r *rapid.T) {
 		value := rapid.Uint64Range(minDeposit, coin).Draw(r, "value")

@@ -22,7 +22,7 @@ func (f *fixture) addKey() lend.DepositScheme {
 	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, signerPublicKey.SerializeCompressed())
 	f.config.Signers = []Signer{NewKeySigner(signerKey)}
 	scheme := f.scheme
-	scheme.KeyVersion, scheme.CustodianKey = 1, signerPublicKey
+	scheme.KeyVersion, scheme.Keys = 1, lend.NewSingleKeySet(signerPublicKey)
 	return scheme
 }
 

@@ -25,7 +25,7 @@ import (
 var signerKey, signerPublicKey = btcec.PrivKeyFromBytes([]byte{1})
 
 func signExample(ctx context.Context, signer Signer) (*wire.MsgTx, error) {
-	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}, scheme: lend.DepositScheme{CustodianKey: signerPublicKey}}
+	terms := paymentTerms{PayoutOrder: lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: coin}, scheme: lend.DepositScheme{Keys: lend.NewSingleKeySet(signerPublicKey)}}
 	payment, _, err := terms.buildPayment(DefaultFeePolicy(), 0)
 	return payment, errors.Join(err, terms.signPayment(ctx, signer, payment))
 }

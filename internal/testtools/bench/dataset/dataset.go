@@ -203,7 +203,7 @@ func (d *Dataset) DeriveCustodianKey() *btcec.PrivateKey {
 
 // GetDepositScheme returns the scheme of every deposit.
 func (d *Dataset) GetDepositScheme() lend.DepositScheme {
-	return lend.DepositScheme{ChainID: devnet.ChainID, Contract: d.Deployment.Lend, CustodianKey: d.DeriveCustodianKey().PubKey()}
+	return lend.DepositScheme{ChainID: devnet.ChainID, Contract: d.Deployment.Lend, Keys: lend.NewSingleKeySet(d.DeriveCustodianKey().PubKey())}
 }
 
 // NewDeposit returns the unpaid deposit that follows serial others outside the genesis loan book.
