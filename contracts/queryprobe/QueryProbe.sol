@@ -3,7 +3,7 @@ pragma solidity ^0.8.28;
 
 import {ExternalChain} from "../src/ExternalChain.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../src/IExternalChain.sol";
-import {LendCollateral} from "../src/lend/LendCollateral.sol";
+import {LendAudits} from "../src/lend/LendAudits.sol";
 
 /// @notice Generates the benchmark's queries with keys from calldata.
 contract QueryProbe {
@@ -21,7 +21,7 @@ contract QueryProbe {
     /// @param singleOutpointCount How many leading outpoints get a call each. The rest form one batch.
     /// @param singleTxidCount The same for `txids`.
     function runQueries(
-        LendCollateral lend,
+        LendAudits lend,
         address[] calldata accounts,
         bytes calldata outpoints,
         uint32 singleOutpointCount,

@@ -31,6 +31,7 @@ var bindings = []binding{
 	{"externalchain.gen.go", "contracts", defaultOptimizerRuns, []string{"src/IExternalChain.sol"}},
 	{"lend.gen.go", "contracts", lendOptimizerRuns, []string{
 		"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol", "src/lend/CallRecorder.sol",
+		"src/lend/LendCustody.sol", "src/lend/LendAdministration.sol",
 	}},
 	{"queryprobe/queryprobe.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/QueryProbe.sol"}},
 	{"queryprobe/plainwatchlist.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/PlainWatchlist.sol"}},
@@ -38,6 +39,10 @@ var bindings = []binding{
 		"internal/testcontracts/LibraryHarness.sol", "src/testing/MockExternalChain.sol",
 	}},
 }
+
+// moduleNamesByContract lists the contracts that run at the address of another. Its binding has their functions, events
+// and errors, and theirs have only the constructor.
+var moduleNamesByContract = map[string][]string{"DolmenLend": {"LendCustody", "LendAdministration"}}
 
 func main() {
 	log.SetFlags(0)
@@ -70,6 +75,9 @@ func (b binding) writeFile() error {
 		names = append(names, name)
 		abis = append(abis, string(contract.ABI))
 		bytecodes = append(bytecodes, contract.EVM.Bytecode.Object)
+	}
+	if err := mergeModuleABIs(names, abis); err != nil {
+		return err
 	}
 	code, err := abigen.BindV2(names, abis, bytecodes, b.packageName, nil, nil)
 	if err != nil {

@@ -5,13 +5,17 @@ import {UUPSUpgradeable} from "@openzeppelin/contracts/proxy/utils/UUPSUpgradeab
 import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
-import {LendRotation} from "./LendRotation.sol";
-import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView, RiskParameters} from "./LendTypes.sol";
+import {LendAudits} from "./LendAudits.sol";
+import {LendDeposits} from "./LendDeposits.sol";
+import {LendModule} from "./LendModule.sol";
+import {LendTimelock} from "./LendTimelock.sol";
+import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
 
 /// @notice Lends an ERC-20 token from the operator's pool against deposits on the external chain.
-/// @dev The token must transfer exact amounts. A transfer is the last step of each operation, so a
-/// reentrant call sees consistent state.
-contract DolmenLend is LendRotation, UUPSUpgradeable {
+/// @dev This contract has the frequent operations. `LendCustody` and `LendAdministration` add the others at the same address.
+/// The token must transfer exact amounts. A transfer is the last step of each operation, so a reentrant call sees
+/// consistent state.
+contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     using SafeERC20 for IERC20;
 
     /// @dev After a stale pin, borrowers have `maxPinAge` divided by this to claim deposits: by default 3 block intervals.
@@ -35,27 +39,8 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     error PositionHealthy(uint256 debt, uint256 liquidationThreshold);
     error RepaymentAboveMaximum(uint256 repayment, uint256 maxRepayment);
 
-    /// @custom:oz-upgrades-unsafe-allow constructor
-    constructor() {
-        _disableInitializers();
-    }
-
-    /// @param operator Receives every role, and can then grant each to another account.
-    function initialize(
-        address operator,
-        IERC20 token,
-        bytes calldata custodianKey,
-        RiskParameters calldata parameters
-    ) external initializer delegatesToModule {
-        (token, custodianKey, parameters); // The module stores these.
-        __AccessControl_init();
-        __Pausable_init();
-        bytes32[5] memory roles = [DEFAULT_ADMIN_ROLE, PRICE_FEED_ROLE, TREASURER_ROLE, PAUSER_ROLE, UPGRADER_ROLE];
-        for (uint256 index; index < roles.length; ++index) {
-            _grantRole(roles[index], operator);
-        }
-        _initializeVersion();
-    }
+    /// @param custody A `LendCustody`.
+    constructor(address custody) LendModule(custody) {}
 
     /// @notice Lends `amount` to the caller, if the debt stays within the loan-to-value limit.
     function borrow(uint256 amount) external whenNotPaused {
@@ -83,8 +68,9 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
     }
 
     /// @notice Irrevocably orders the payout of one of the caller's deposits to `payeeScript`, if the
-    /// remaining collateral keeps the debt within the loan-to-value limit.
-    function requestRelease(bytes32 outputId, bytes calldata payeeScript) external whenNotPaused {
+    /// remaining collateral keeps the debt within the loan-to-value limit. A pause stops it only if there is debt.
+    function requestRelease(bytes32 outputId, bytes calldata payeeScript) external {
+        _requireReleasePermitted();
         _requireCurrentPin(0);
         uint64 collateral = _recheckCollateral(msg.sender);
         (DepositState state, uint256 index) = _locateDeposit(outputId);
@@ -105,13 +91,9 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
 
     /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and is too small
     /// for a claim. The output never counts as collateral.
-    function releaseSmallOutput(
-        uint8 keyVersion,
-        bytes32 txid,
-        uint32 vout,
-        bytes calldata payeeScript
-    ) external whenNotPaused delegatesToModule {
-        (bytes32 outputId, uint64 value, ) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
+    function releaseSmallOutput(uint8 keyVersion, bytes32 txid, uint32 vout, bytes calldata payeeScript) external {
+        _requireReleasePermitted();
+        (bytes32 outputId, uint64 value) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
         require(value < _parameters.minDepositValue, UnknownDeposit(outputId));
         emit DepositCredited(msg.sender, outputId, txid, vout, value);
         _releaseDeposit(outputId, _recheckCollateral(msg.sender), _getDebt(_positions[msg.sender]), payeeScript);
@@ -158,26 +140,17 @@ contract DolmenLend is LendRotation, UUPSUpgradeable {
         result.liquidatable = result.debt > _getLiquidationThreshold(result.collateral);
         result.deposits = new DepositView[](position.depositCount);
         for (uint256 index; index < result.deposits.length; ++index) {
-            result.deposits[index] = getDeposit(position.outputIds[index]);
+            result.deposits[index] = _buildDepositView(position.outputIds[index]);
         }
     }
 
-    function _copyPayout(address account, bytes32 replacedId, bytes32 outputId) internal override {
-        Payout storage payout = _payouts[replacedId];
-        (uint64 collateral, uint256 debt) = (_recheckCollateral(account), _getDebt(_positions[account]));
-        // The liquidator has already repaid.
-        if (payout.depositState == DepositState.SEIZED) emit DepositSeized(account, outputId, address(0), 0, collateral, debt);
-        else emit DepositReleased(account, outputId, collateral, debt);
-        // A surplus absorbs the difference of the two values.
-        uint256 surplusValue = payout.surplusValue;
-        if (surplusValue != 0) {
-            surplusValue = Math.saturatingSub(surplusValue + _deposits[outputId].value, _deposits[replacedId].value);
-        }
-        _createPayout(outputId, payout.depositState, payout.payeeScript, uint64(surplusValue));
+    function _authorizeUpgrade(address) internal override {
+        _delegateToNextModule(abi.encodeCall(LendTimelock.authorizeUpgrade, (keccak256(msg.data))));
     }
 
-    function _authorizeUpgrade(address) internal view override {
-        _checkRole(UPGRADER_ROLE);
+    /// @dev So that nobody can hold deposits with a pause until a scheduled operation is ready.
+    function _requireReleasePermitted() private view {
+        if (_positions[msg.sender].principal != 0) _requireNotPaused();
     }
 
     function _releaseDeposit(bytes32 outputId, uint64 collateral, uint256 debt, bytes calldata payeeScript) private {

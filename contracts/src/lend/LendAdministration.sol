@@ -1,73 +1,89 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {AccessControlUpgradeable} from "@openzeppelin/contracts-upgradeable/access/AccessControlUpgradeable.sol";
-import {PausableUpgradeable} from "@openzeppelin/contracts-upgradeable/utils/PausableUpgradeable.sol";
 import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
-import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
-import {LendBase} from "./LendBase.sol";
-import {LendModule} from "./LendModule.sol";
+import {DepositKeys} from "./DepositKeys.sol";
+import {LendPrices} from "./LendPrices.sol";
 import {BPS_SCALE, RiskParameters} from "./LendTypes.sol";
 
-/// @notice The operator's functions: parameters, custodian keys, the price feed, the pool and pausing.
-abstract contract LendAdministration is LendBase, AccessControlUpgradeable, PausableUpgradeable {
+/// @notice The last module of Dolmen Lend, with the operator's functions: roles, prices, parameters, keys and the pool.
+contract LendAdministration is LendPrices {
     using SafeERC20 for IERC20;
 
-    bytes32 public constant PRICE_FEED_ROLE = keccak256("PRICE_FEED_ROLE");
-    bytes32 public constant TREASURER_ROLE = keccak256("TREASURER_ROLE");
-    bytes32 public constant PAUSER_ROLE = keccak256("PAUSER_ROLE");
-    bytes32 public constant UPGRADER_ROLE = keccak256("UPGRADER_ROLE");
-
-    uint8 private constant VERSION = 3;
+    uint8 private constant VERSION = 4;
     /// @dev The last version whose storage needs initialization.
     uint8 private constant STORAGE_VERSION = 2;
     uint16 private constant DEFAULT_MIN_PRICE_RATIO_BPS = 5000;
 
-    address private immutable _MODULE = address(new LendModule());
-
+    event ParametersUpdated(RiskParameters parameters);
+    event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey);
+    event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
     event PoolFunded(address indexed funder, uint256 amount);
     event PoolWithdrawn(address indexed recipient, uint256 amount);
 
-    error ZeroAmount();
-    error StalePin(uint256 age, uint256 maxAge);
-    error PinCatchingUp();
-    error LiquidationGracePeriod(uint256 remainingSeconds);
-    error StalePrice(uint256 age, uint256 maxAge);
-    error InsufficientLiquidity(uint256 amount, uint256 poolBalance);
+    error ParametersChanged();
+    error InvalidCustodianKey();
 
-    /// @dev Runs the function of `LendModule` that has the same selector, on this contract's storage.
-    modifier delegatesToModule() {
-        _delegateToModule();
-        _;
+    /// @param operator Receives every role but the guardian's. It then grants them to other accounts, and sets the timelock.
+    /// @param custodianKey In a format of `DepositKeys`.
+    function initialize(
+        address operator,
+        IERC20 token,
+        bytes calldata custodianKey,
+        RiskParameters calldata parameters
+    ) external initializer {
+        require(operator != address(0), InvalidParameter("operator"));
+        require(address(token).code.length != 0, InvalidParameter("token"));
+        _token = token;
+        _addCustodianKey(custodianKey);
+        _setParameters(parameters);
+        __AccessControl_init();
+        __Pausable_init();
+        bytes32[5] memory roles = [DEFAULT_ADMIN_ROLE, PRICE_FEED_ROLE, TREASURER_ROLE, PAUSER_ROLE, UPGRADER_ROLE];
+        for (uint256 index; index < roles.length; ++index) {
+            _grantRole(roles[index], operator);
+        }
+        _initializeVersion();
     }
 
-    // solhint-disable no-empty-blocks
+    /// @notice Lists accounts that version 1 credited. An account that is already listed is skipped.
+    function addAccounts(address[] calldata accounts) external onlyRole(UPGRADER_ROLE) {
+        for (uint256 index; index < accounts.length; ++index) _addAccount(accounts[index]);
+    }
+
+    /// @notice Ends the upgrade from version 1, after `addAccounts` has listed all of its accounts.
+    function completeUpgrade() external onlyRole(UPGRADER_ROLE) {
+        if (_version == 0) _initializeVersion();
+    }
 
     /// @notice A new interest rate applies from now on, to existing loans too.
-    function setParameters(RiskParameters calldata parameters) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
+    function setParameters(RiskParameters calldata parameters) external timelocked(DEFAULT_ADMIN_ROLE) {
+        _setParameters(parameters);
+    }
 
     /// @notice `setParameters` for a caller that has read the parameters, and must not undo a later change.
     /// @param expectedHash `keccak256(abi.encode(getParameters()))` at that read.
-    function replaceParameters(
-        bytes32 expectedHash,
-        RiskParameters calldata parameters
-    ) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
+    function replaceParameters(bytes32 expectedHash, RiskParameters calldata parameters) external timelocked(DEFAULT_ADMIN_ROLE) {
+        require(keccak256(abi.encode(_parameters)) == expectedHash, ParametersChanged());
+        _setParameters(parameters);
+    }
 
     /// @notice Adds the next key version. Deposit addresses of earlier versions stay valid until they are retired.
-    function addCustodianKey(bytes calldata publicKey) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
+    /// @param publicKey In a format of `DepositKeys`.
+    function addCustodianKey(bytes calldata publicKey) external timelocked(DEFAULT_ADMIN_ROLE) {
+        _addCustodianKey(publicKey);
+    }
 
-    /// @param maxChangeBps The largest difference of two prices, as a share of the higher. 100% is no bound.
-    function setMaxPriceChange(uint16 maxChangeBps) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
-
-    /// @notice The change from every price that applied during the last hour is bounded.
-    /// @param price Base units of the loan token per coin.
-    function setPrice(uint256 price) external onlyRole(PRICE_FEED_ROLE) delegatesToModule {}
-
-    /// @notice Sets a price outside the bound, after which no earlier price bounds a change.
-    function forcePrice(uint256 price) external onlyRole(DEFAULT_ADMIN_ROLE) delegatesToModule {}
-
-    // solhint-enable no-empty-blocks
+    /// @notice No output that pays an address of a retired key is credited. The newest key cannot be retired.
+    /// Only the return of a retired key waits for the timelock.
+    function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        if (!retired) _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
+        require(keyVersion < _getKeyVersion(), InvalidParameter("keyVersion"));
+        _isKeyRetired[keyVersion] = retired;
+        emit KeyRetirementUpdated(keyVersion, retired);
+    }
 
     /// @notice The pool is this contract's token balance. Funding it creates no share or claim.
     function fundPool(uint256 amount) external onlyRole(TREASURER_ROLE) {
@@ -81,7 +97,7 @@ abstract contract LendAdministration is LendBase, AccessControlUpgradeable, Paus
         _payFromPool(recipient, amount);
     }
 
-    /// @notice Stops claims, loans, releases and liquidations. Repayments and rechecks continue.
+    /// @notice Stops claims, loans, liquidations, and releases from positions with debt.
     function pause() external onlyRole(PAUSER_ROLE) {
         _pause();
     }
@@ -95,10 +111,6 @@ abstract contract LendAdministration is LendBase, AccessControlUpgradeable, Paus
         return _version == 0 ? 0 : VERSION;
     }
 
-    function getMaxPriceChange() external view returns (uint16 maxChangeBps) {
-        return uint16(BPS_SCALE - _minPriceRatioBps);
-    }
-
     function getToken() external view returns (IERC20) {
         return _token;
     }
@@ -107,50 +119,43 @@ abstract contract LendAdministration is LendBase, AccessControlUpgradeable, Paus
         return _parameters;
     }
 
-    /// @return price The last price, which may be stale.
-    /// @return age The seconds since it was set.
-    function getPrice() public view returns (uint256 price, uint64 age) {
-        return (_price, uint64(block.timestamp - _priceUpdatedAt));
+    /// @notice The newest custodian key version, which new deposits should use.
+    function getKeyVersion() external view returns (uint8) {
+        return _getKeyVersion();
     }
 
-    function _initializeVersion() internal {
+    function getCustodianKey(uint8 keyVersion) external view returns (bytes memory) {
+        return _getCustodianKey(keyVersion);
+    }
+
+    function isKeyRetired(uint8 keyVersion) external view returns (bool) {
+        return _isKeyRetired[keyVersion];
+    }
+
+    function _initializeVersion() private {
         (_version, _minPriceRatioBps) = (STORAGE_VERSION, DEFAULT_MIN_PRICE_RATIO_BPS);
     }
 
-    function _payFromPool(address recipient, uint256 amount) internal {
-        require(amount != 0, ZeroAmount());
-        uint256 poolBalance = _token.balanceOf(address(this));
-        require(amount <= poolBalance, InsufficientLiquidity(amount, poolBalance));
-        _token.safeTransfer(recipient, amount);
+    function _setParameters(RiskParameters calldata parameters) private {
+        uint256 threshold = parameters.liquidationThresholdBps;
+        require(parameters.loanToValueBps <= threshold, InvalidParameter("loanToValueBps"));
+        // At the threshold the collateral must cover the bonus, or every liquidation leaves bad debt.
+        require(
+            threshold != 0 && threshold * (BPS_SCALE + parameters.liquidationBonusBps) <= BPS_SCALE * BPS_SCALE,
+            InvalidParameter("liquidationThresholdBps")
+        );
+        require(parameters.maxPinAge != 0, InvalidParameter("maxPinAge"));
+        require(parameters.maxPriceAge != 0, InvalidParameter("maxPriceAge"));
+        require(parameters.minDepositValue != 0, InvalidParameter("minDepositValue"));
+        _cumulativeRate = _getCumulativeRate();
+        _rateUpdatedAt = uint48(block.timestamp);
+        _parameters = parameters;
+        emit ParametersUpdated(parameters);
     }
 
-    function _requireFreshPin() internal view {
-        uint256 age = block.timestamp - EXTERNAL_CHAIN.getPin().movedAt;
-        require(age <= _parameters.maxPinAge, StalePin(age, _parameters.maxPinAge));
-    }
-
-    /// @dev `_requireFreshPin`, and `graceSeconds` have passed since the pin caught up after it was last stale.
-    function _requireCurrentPin(uint256 graceSeconds) internal view {
-        _requireFreshPin();
-        // Below rules version 3 the call fails. If it fails for lack of gas, so does the caller.
-        try EXTERNAL_CHAIN.getPinCaughtUpAt(_parameters.maxPinAge) returns (uint64 caughtUpAt) {
-            require(caughtUpAt <= block.timestamp, PinCatchingUp());
-            uint256 resumesAt = caughtUpAt + graceSeconds;
-            if (caughtUpAt != 0 && resumesAt > block.timestamp) revert LiquidationGracePeriod(resumesAt - block.timestamp);
-        } catch {} // solhint-disable-line no-empty-blocks
-    }
-
-    function _requireFreshPrice() internal view {
-        (uint256 price, uint256 age) = getPrice();
-        require(price != 0 && age <= _parameters.maxPriceAge, StalePrice(age, _parameters.maxPriceAge));
-    }
-
-    function _delegateToModule() private {
-        // solhint-disable-next-line avoid-low-level-calls
-        (bool succeeded, bytes memory output) = _MODULE.delegatecall(msg.data);
-        if (succeeded) return;
-        assembly ("memory-safe") {
-            revert(add(output, 32), mload(output))
-        }
+    function _addCustodianKey(bytes calldata publicKey) private {
+        require(DepositKeys.isValid(publicKey), InvalidCustodianKey());
+        emit CustodianKeyAdded(SafeCast.toUint8(_custodianKeys.length), publicKey);
+        _custodianKeys.push(publicKey);
     }
 }

@@ -1,27 +1,34 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {PausableUpgradeable} from "@openzeppelin/contracts-upgradeable/utils/PausableUpgradeable.sol";
+import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
+import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
+import {DepositKeys} from "./DepositKeys.sol";
 import {LendStorage} from "./LendStorage.sol";
-import {RiskParameters} from "./LendTypes.sol";
 
-/// @notice What `DolmenLend` and `LendModule` both use. The module's events and errors are part of the ABI of `DolmenLend`.
-abstract contract LendBase is LendStorage {
-    event ParametersUpdated(RiskParameters parameters);
-    event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey);
-    event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
-    event MaxPriceChangeUpdated(uint16 maxChangeBps);
-    event PriceUpdated(uint256 price);
-    /// @notice The search for `outputId` needs another call of `searchPayments`.
-    event SearchSuspended(bytes32 indexed outputId);
+/// @notice What all modules use.
+/// @dev A base that several modules inherit has only internal functions, because each would hold a copy of an external one.
+abstract contract LendBase is LendStorage, PausableUpgradeable {
+    using SafeERC20 for IERC20;
 
+    uint16 private constant DEFAULT_FEE_RATE = 5;
+
+    error ZeroAmount();
     error InvalidParameter(string name);
-    error ParametersChanged();
-    error InvalidCustodianKey();
-    error PriceChangeTooLarge(uint256 price, uint256 referencePrice);
-    error SearchRequired();
     error UnknownKeyVersion(uint8 keyVersion);
+    error StalePin(uint256 age, uint256 maxAge);
+    error PinCatchingUp();
+    error LiquidationGracePeriod(uint256 remainingSeconds);
+    error StalePrice(uint256 age, uint256 maxAge);
+    error InsufficientLiquidity(uint256 amount, uint256 poolBalance);
+
+    /// @custom:oz-upgrades-unsafe-allow constructor
+    constructor() {
+        _disableInitializers();
+    }
 
     function _addAccount(address account) internal {
         if (_isListed[account]) return;
@@ -29,13 +36,29 @@ abstract contract LendBase is LendStorage {
         _accounts.push(account);
     }
 
+    function _payFromPool(address recipient, uint256 amount) internal {
+        require(amount != 0, ZeroAmount());
+        uint256 poolBalance = _token.balanceOf(address(this));
+        require(amount <= poolBalance, InsufficientLiquidity(amount, poolBalance));
+        _token.safeTransfer(recipient, amount);
+    }
+
     /// @dev The interest rate integrated up to now, in basis points times seconds.
     function _getCumulativeRate() internal view returns (uint64) {
         return SafeCast.toUint64(_cumulativeRate + _parameters.interestRateBps * (block.timestamp - _rateUpdatedAt));
     }
 
+    /// @dev Never 0.
+    function _getFeeRate() internal view returns (uint16) {
+        return _feeRate == 0 ? DEFAULT_FEE_RATE : _feeRate;
+    }
+
     function _getTxid(bytes32 outputId) internal view returns (bytes32) {
         return bytes32(bytes28(outputId)) | (bytes32(_deposits[outputId].txidSuffix) >> 224);
+    }
+
+    function _getKeyVersion() internal view returns (uint8) {
+        return uint8(_custodianKeys.length - 1);
     }
 
     function _getCustodianKey(uint8 keyVersion) internal view returns (bytes memory) {
@@ -45,7 +68,27 @@ abstract contract LendBase is LendStorage {
 
     function _buildDepositScript(address account, uint8 keyVersion) internal view returns (bytes memory) {
         bytes32 commitment = keccak256(abi.encode(block.chainid, address(this), account, keyVersion));
-        bytes memory witnessScript = bytes.concat(hex"20", commitment, hex"7521", _getCustodianKey(keyVersion), hex"ac");
-        return bytes.concat(hex"0020", sha256(witnessScript));
+        return bytes.concat(hex"0020", sha256(DepositKeys.buildWitnessScript(_getCustodianKey(keyVersion), commitment)));
+    }
+
+    function _requireFreshPin() internal view {
+        uint256 age = block.timestamp - EXTERNAL_CHAIN.getPin().movedAt;
+        require(age <= _parameters.maxPinAge, StalePin(age, _parameters.maxPinAge));
+    }
+
+    /// @dev `_requireFreshPin`, and `graceSeconds` have passed since the pin caught up after it was last stale.
+    function _requireCurrentPin(uint256 graceSeconds) internal view {
+        _requireFreshPin();
+        // Below rules version 3 the call fails. If it fails for lack of gas, so does the caller.
+        try EXTERNAL_CHAIN.getPinCaughtUpAt(_parameters.maxPinAge) returns (uint64 caughtUpAt) {
+            require(caughtUpAt <= block.timestamp, PinCatchingUp());
+            uint256 resumesAt = caughtUpAt + graceSeconds;
+            if (caughtUpAt != 0 && resumesAt > block.timestamp) revert LiquidationGracePeriod(resumesAt - block.timestamp);
+        } catch {} // solhint-disable-line no-empty-blocks
+    }
+
+    function _requireFreshPrice() internal view {
+        uint256 age = block.timestamp - _priceUpdatedAt;
+        require(_price != 0 && age <= _parameters.maxPriceAge, StalePrice(age, _parameters.maxPriceAge));
     }
 }

@@ -12,32 +12,6 @@ import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
 abstract contract LendCollateral is LendDebt {
     event DepositImpaired(address indexed account, bytes32 indexed outputId);
     event DepositRestored(address indexed account, bytes32 indexed outputId);
-    event CollateralChecked(address indexed account, uint64 collateral, uint256 debt);
-    /// @param collaterals The collateral of each audited account, in the order of the call's argument.
-    event PositionsAudited(uint64[] collaterals);
-
-    /// @notice Rechecks the position of `account` and records each impairment and restoration.
-    function checkCollateral(address account) external returns (uint64 collateral) {
-        collateral = _recheckCollateral(account);
-        emit CollateralChecked(account, collateral, _getDebt(_positions[account]));
-    }
-
-    /// @notice `checkCollateral` for each of `accounts`, with one summary event.
-    function auditPositions(address[] calldata accounts) external {
-        // The event's data is built in place, where `emit` would copy each element: | offset | length | collaterals |
-        uint256[] memory words = new uint256[](2 + accounts.length);
-        (words[0], words[1]) = (32, accounts.length);
-        for (uint256 index; index < accounts.length; ++index) {
-            uint256 collateral = _recheckCollateral(accounts[index]);
-            assembly ("memory-safe") {
-                mstore(add(add(words, 96), shl(5, index)), collateral)
-            }
-        }
-        bytes32 topic = PositionsAudited.selector;
-        assembly ("memory-safe") {
-            log1(add(words, 32), shl(5, mload(words)), topic)
-        }
-    }
 
     function _recheckCollateral(address account) internal returns (uint64) {
         Position storage position = _positions[account];

@@ -4,11 +4,11 @@ pragma solidity ^0.8.28;
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
-import {LendAdministration} from "./LendAdministration.sol";
+import {LendBase} from "./LendBase.sol";
 import {BPS_SCALE, SATOSHIS_PER_COIN} from "./LendTypes.sol";
 
 /// @notice The arithmetic of interest, limits and liquidation. It rounds in favor of the pool.
-abstract contract LendDebt is LendAdministration {
+abstract contract LendDebt is LendBase {
     /// @notice After an impairment or a seizure, the debt exceeds the collateral's market value at
     /// the last price by `amount`. The debt stays on the account.
     event BadDebtDetected(address indexed account, uint256 amount);

@@ -2,8 +2,9 @@
 pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
-import {DepositState, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
+import {DepositState, Operation, PayoutStatus, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
 
 // The whole layout is in one contract.
 // solhint-disable max-states-count
@@ -35,7 +36,7 @@ abstract contract LendStorage {
         uint8 keyVersion;
     }
 
-    /// @dev Only `isIndexed` and `externalBlockHash` ever change.
+    /// @dev The payees and values never change.
     struct Payout {
         /// RELEASED, SEIZED or MIGRATED; NONE if the output has no payout.
         DepositState depositState;
@@ -43,9 +44,13 @@ abstract contract LendStorage {
         uint64 surplusValue;
         uint8 surplusKeyVersion;
         uint56 migrationFee;
-        /// Whether `_earlierPayoutIds` has the payout.
-        bool isIndexed;
-        /// The block in which the contract last saw the output, or else its nearest predecessor.
+        /// Version 3 has written this byte.
+        bool reserved;
+        /// 0 for a payout from before version 4, which has no fixed payment.
+        uint16 feeRate;
+        /// PAID or STOLEN once that is recorded, and PENDING until then.
+        PayoutStatus outcome;
+        /// The block of `outcome`. Until then, the block of the output, or else of its nearest predecessor.
         bytes32 externalBlockHash;
         bytes payeeScript;
     }
@@ -57,7 +62,18 @@ abstract contract LendStorage {
         uint64 expiresAt;
     }
 
+    /// @dev The price that a feeder last reported, or approved for `forcePrice`.
+    struct PriceReport {
+        uint96 price;
+        uint48 reportedAt;
+    }
+
     IERC20 internal _token;
+    /// @dev Version 4 adds these in free bytes of the slot. Satoshis for each virtual byte; 0 selects the default.
+    uint16 internal _feeRate;
+    uint16 internal _minFeeRate;
+    uint16 internal _maxFeeRate;
+
     RiskParameters internal _parameters;
 
     // These four share a slot, which only price and parameter updates write.
@@ -67,7 +83,7 @@ abstract contract LendStorage {
     uint64 internal _cumulativeRate;
     uint48 internal _rateUpdatedAt;
 
-    /// @dev Compressed secp256k1 public keys, by key version.
+    /// @dev By key version, in a format of `DepositKeys`.
     bytes[] internal _custodianKeys;
     mapping(address account => Position) internal _positions;
     mapping(bytes32 outputId => Deposit) internal _deposits;
@@ -90,27 +106,24 @@ abstract contract LendStorage {
     /// @dev The output that the migration to `outputId` spends; 0 for a claimed output.
     mapping(bytes32 outputId => bytes32) internal _predecessorIds;
 
-    // Version 3 appends the rest.
+    // Version 3 appends these.
 
     /// @dev A ring buffer, indexed by the number of the interval.
     PriceRange[PRICE_RANGE_COUNT] internal _priceRanges;
-    /// @dev The share of a payout, the payee's or the surplus, that an output of a registered payment or its successor
-    /// pays; otherwise 0. At most one output of a share is unspent at any pin.
-    mapping(bytes32 outputId => bytes32 shareId) internal _shareIds;
-    /// @dev The output that holds the single credit of a share; 0 before the first claim.
-    mapping(bytes32 shareId => bytes32 outputId) internal _creditedOutputIds;
-    /// @dev The inverse of `_predecessorIds`, only for the outputs of a share.
-    mapping(bytes32 outputId => bytes32) internal _successorIds;
-    /// @dev The output that had the credit of a share before its registration, or 0. The payments of its payout
-    /// may already have shares, which are derived from its id.
-    mapping(bytes32 shareId => bytes32 outputId) internal _earlierCreditIds;
-    /// @dev The first payouts, which `_earlierPayoutIds` covers. Once it is complete, they include all from before the upgrade.
-    uint64 internal _earlierPayoutCount;
-    bool internal _isPayoutIndexComplete;
-    /// @dev The releases and seizures among those, by the SHA-256 hash of each P2WSH script that they pay.
-    mapping(bytes32 scriptHash => bytes32[]) internal _earlierPayoutIds;
-    /// @dev The index in `_earlierPayoutIds` at which the search for the payout of `outputId` continues.
-    mapping(bytes32 outputId => uint256) internal _payoutCursors;
-    /// @dev The index of the version at which `_registerNextVersion` continues.
-    mapping(bytes32 inputId => mapping(bytes32 targetId => uint256)) internal _versionCursors;
+    /// @dev Version 3 has written these slots, and the mappings that they root.
+    uint256[8] private _reserved;
+
+    // Version 4 appends the rest.
+
+    /// @dev Seconds; 0 disables the timelock.
+    uint32 internal _timelockDelay;
+    /// @dev The number of fresh reports that a price needs. Below 2, each report sets the price.
+    uint8 internal _priceQuorum;
+    EnumerableSet.Bytes32Set internal _operationIds;
+    mapping(bytes32 operationId => Operation) internal _operations;
+    /// @dev The keys of `_priceReports`. Each has the role of a price feed.
+    EnumerableSet.AddressSet internal _feeders;
+    mapping(address feeder => PriceReport) internal _priceReports;
+    address internal _forcedPriceApprover;
+    PriceReport internal _forcedPriceApproval;
 }

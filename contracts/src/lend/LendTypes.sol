@@ -14,8 +14,10 @@ uint256 constant BPS_SCALE = 10_000;
 uint256 constant PRICE_RANGE_COUNT = 7;
 /// @dev The smallest output that external nodes relay.
 uint64 constant MIN_OUTPUT_VALUE = 546;
-/// @dev It adds the smallest fee of a payment that they relay.
-uint64 constant MIN_RELEASE_VALUE = MIN_OUTPUT_VALUE + 175;
+/// @dev The smallest pay-to-anchor output that they relay.
+uint64 constant ANCHOR_VALUE = 240;
+/// @dev It covers the smallest output, the anchor and a fee.
+uint64 constant MIN_RELEASE_VALUE = 1000;
 
 struct RiskParameters {
     /// Borrowing and releasing keep the debt within this share of the collateral's market value.
@@ -36,7 +38,6 @@ enum DepositState {
     /// The last recorded recheck found the output spent, orphaned or not deep enough.
     IMPAIRED,
     /// Another deposit replaced it in a full position. It counts as zero until it is reinstated.
-    /// If the output of a conflicting payment replaced it, it returns by a claim instead.
     EVICTED,
     RELEASED,
     SEIZED,
@@ -72,26 +73,20 @@ enum PayoutStatus {
     /// The block that recorded the payout is not superfinal yet.
     PENDING,
     PAYABLE,
-    /// The output is spent at the pin.
+    /// The pinned chain has the payment. For a payout from before version 4, it has any spend of the output.
     PAID,
     /// A reorg removed the output. The payout becomes payable again if the output returns.
     UNPAYABLE,
-    /// A reorg removed the output's block, and its fork point has left the spent window. The output is either
-    /// orphaned, or was mined again and spent. In the second case, `provePayout` makes the payout PAID.
-    UNPROVEN
+    /// The spent window has passed, and nobody recorded the outcome: the output is spent, or a reorg has removed it.
+    /// If it was paid, `provePayout` makes the payout PAID.
+    UNPROVEN,
+    /// Another transaction than the payment spent the output.
+    STOLEN
 }
 
-/// @dev One of the conflicting transactions that pay the payout of `outputId` with different fees.
-struct PaymentVersion {
-    bytes32 outputId;
-    uint64 firstOutputValue;
-    /// 0 for a transaction with one output.
-    uint64 secondOutputValue;
-}
-
-/// @dev An instruction to spend exactly the output of `deposit`. The external fee is deducted from
+/// @dev An instruction to spend exactly the output of `deposit`. The external fee and the anchor are deducted from
 /// `payeeValue`, and `payeeValue + surplusValue == deposit.value`. For a MIGRATED deposit the payee
-/// receives exactly `payeeValue`, and the rest of `deposit.value` is the fee.
+/// receives exactly `payeeValue`, and the rest of `deposit.value` is the fee and the anchor.
 struct PayoutView {
     DepositView deposit;
     PayoutStatus status;
@@ -101,4 +96,34 @@ struct PayoutView {
     /// The borrower's deposit script. It is empty if `surplusValue` is 0.
     bytes surplusScript;
     uint64 surplusValue;
+}
+
+/// @dev The only transaction that pays a payout. A payout from before version 4 has none, and a `feeRate` of 0.
+struct PaymentView {
+    bytes32 txid;
+    /// Serialized without witness data.
+    bytes transaction;
+    /// Satoshis for each virtual byte, when the payout was created.
+    uint16 feeRate;
+    uint8 surplusKeyVersion;
+}
+
+struct DepositClaim {
+    address account;
+    uint8 keyVersion;
+    bytes32 txid;
+    uint32 vout;
+}
+
+struct Seizure {
+    bytes32 outputId;
+    uint256 maxRepayment;
+}
+
+/// @dev A call that waits for the timelock. Its id is `keccak256(abi.encode(sender, keccak256(input)))`.
+struct Operation {
+    address sender;
+    uint48 readyAt;
+    uint48 expiresAt;
+    bytes input;
 }

@@ -1,0 +1,75 @@
+// SPDX-License-Identifier: UNLICENSED
+pragma solidity ^0.8.28;
+
+import {IAccessControl} from "@openzeppelin/contracts/access/IAccessControl.sol";
+
+import {IExternalChain} from "../IExternalChain.sol";
+import {LendBatches} from "./LendBatches.sol";
+import {LendModule} from "./LendModule.sol";
+import {LendPayouts} from "./LendPayouts.sol";
+import {ANCHOR_VALUE, DepositState} from "./LendTypes.sol";
+import {PaymentEncoding} from "./PaymentEncoding.sol";
+
+/// @notice The module of Dolmen Lend for payouts, migrations and batches.
+/// @dev A migration is a payout to the deposit address of the newest key version. Its output, the successor, replaces the
+/// deposit at once. A successor spends its predecessor, so at most one output of a deposit is unspent at any pin,
+/// and `_isSpendable` accepts whichever it is.
+contract LendCustody is LendPayouts, LendBatches, LendModule {
+    event DepositMigrated(address indexed account, bytes32 indexed outputId, bytes32 successorTxid, uint64 feeValue);
+    event PayoutReissued(bytes32 indexed outputId);
+
+    error InvalidMigrationFee(uint64 feeValue, uint64 maxValue);
+    error PositionLiquidatable(address account);
+    error AlreadyMigrated(uint8 keyVersion);
+    error PayoutNotReissuable(bytes32 outputId);
+
+    /// @dev The roles are in the next module.
+    modifier onlyAdmin() {
+        bool isAdmin = IAccessControl(address(this)).hasRole(0, msg.sender);
+        require(isAdmin, IAccessControl.AccessControlUnauthorizedAccount(msg.sender, 0));
+        _;
+    }
+
+    /// @param administration A `LendAdministration`.
+    constructor(address administration) LendModule(administration) {}
+
+    /// @notice Orders the move of a deposit from an older key version to the newest. So an admin can deduct
+    /// one fee for each key version, which waits for the timelock.
+    /// @param feeValue The external fee plus the anchor. It is deducted from the deposit, and is at most a tenth of it.
+    function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyAdmin {
+        Deposit memory deposit = _deposits[outputId];
+        (DepositState state, uint256 index) = _locateDeposit(outputId);
+        require(state <= DepositState.EVICTED, UnexpectedDepositState(state));
+        require(_isSpendable(outputId), DepositNotSpendable(outputId));
+        uint8 keyVersion = _getKeyVersion();
+        require(deposit.keyVersion < keyVersion, AlreadyMigrated(keyVersion));
+        require(feeValue > ANCHOR_VALUE && feeValue <= deposit.value / 10, InvalidMigrationFee(feeValue, deposit.value / 10));
+
+        bytes memory script = _buildDepositScript(deposit.account, keyVersion);
+        bytes32 txid = PaymentEncoding.hashTransaction(
+            PaymentEncoding.encodeTransfer(_buildInput(outputId), PaymentEncoding.Output(deposit.value - feeValue, script))
+        );
+        bytes32 successorId = bytes28(txid);
+        _recordDeposit(successorId, txid, deposit.account, deposit.value - feeValue, keyVersion);
+        _predecessorIds[successorId] = outputId;
+        Position storage position = _positions[deposit.account];
+        position.hasMigrations = true;
+        if (state != DepositState.EVICTED) position.outputIds[index] = successorId;
+        require(!_isLiquidatable(deposit.account), PositionLiquidatable(deposit.account));
+
+        emit DepositMigrated(deposit.account, outputId, txid, feeValue);
+        _payouts[outputId].migrationFee = feeValue;
+        _createPayout(outputId, DepositState.MIGRATED, script, 0);
+    }
+
+    /// @notice Gives a payment to a release or seizure from before version 4 whose output is unspent.
+    /// If a transaction that was signed earlier spends the output instead, the payout reads STOLEN.
+    function reissuePayout(bytes32 outputId) external onlyAdmin {
+        Payout storage payout = _getExistingPayout(outputId);
+        bool isUnspent = _getOutput(outputId).status == IExternalChain.Status.UNSPENT;
+        require(isUnspent && payout.feeRate == 0 && payout.depositState != DepositState.MIGRATED, PayoutNotReissuable(outputId));
+        (payout.feeRate, payout.localHeight) = (_getFeeRate(), uint64(block.number));
+        payout.externalBlockHash = _getExternalBlockHash(outputId);
+        emit PayoutReissued(outputId);
+    }
+}
