@@ -65,7 +65,8 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	addGroup("Queries:", "0", session.newQueryVerbs())
 	addGroup("User commands:", "0", session.newUserVerbs())
 	addGroup("Operator commands:", layout.OperatorAccount, slices.Concat(
-		session.newOperatorVerbs(), session.newRotationVerbs(), []*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
+		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(session.newOperatorVerbs()), session.addSafeFlag(session.newRotationVerbs()),
+		[]*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
 	return command
 }
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"math"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
@@ -18,40 +19,81 @@ import (
 )
 
 func (s *lendSession) newOperatorVerbs() []*cobra.Command {
-	defaults := lend.DefaultParameters(nil)
-	deploy := s.newConnectedVerb("deploy", "Deploy the token and the contract, and write a new --deployment record", s.deployContracts)
-	deploy.Flags().String("custodian-key", "", "hex public key that controls the deposits (default: the devnet's)")
-	deploy.Flags().String("pool", lend.FormatDecimal(defaults.PoolAmount, lend.TokenDecimals), "AMOUNT to mint into the pool")
-	deploy.Flags().String("price", lend.FormatDecimal(defaults.Price, lend.TokenDecimals), "initial price of one coin")
 	configure := s.newVerb("configure", "Change the parameters that are given as flags", s.configureContract)
-	for _, setting := range listSettings(&defaults) {
-		deploy.Flags().String(setting.Name, setting.Format(), setting.Description)
+	for _, setting := range listSettings(new(lend.Parameters)) {
 		configure.Flags().String(setting.Name, "", setting.Description)
 	}
-	deploy.Flag("max-pin-age").DefValue = "15 external block intervals"
-	price := s.newTransactionVerb("price AMOUNT", "Set the price of one coin", s.setPrice)
-	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role")
+	price := s.newTransactionVerb("price AMOUNT", "Report the price of one coin", s.setPrice)
+	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role, and the price-feed role or its --approve")
+	price.Flags().Bool("approve", false, "let an admin --force this price during the next hour")
+	price.MarkFlagsMutuallyExclusive("force", "approve")
+	addKey := s.newTransactionVerb("add-custodian-key [PUBLIC_KEY]", "Add a key version for new deposits, also to the --deployment record", s.addCustodianKey)
+	addQuorumFlags(addKey.Flags())
 	upgrade := s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.upgradeContract)
 	upgrade.Flags().StringVar(&s.accountsPath, "accounts", "", "file of all accounts; needed to upgrade version 1 through a pruned node")
 	upgrade.Flags().StringArray("ignore-payout", nil, "OUTPUT whose payout can never settle, such as a stolen one, and must not prevent the upgrade; repeatable")
 	return []*cobra.Command{
-		deploy,
 		configure,
 		price,
+		s.newTransactionVerb("fee-rate RATE", "Set the external fee of later payouts, in satoshis per virtual byte", s.setFeeRate),
+		s.newTransactionVerb("reissue-payout OUTPUT", "Give a payment to an unpaid payout from before contract version 4", s.reissuePayout),
+		s.newTransactionVerb("cancel OPERATION_ID", "Cancel an operation that waits for the timelock", s.cancelOperation),
 		s.newTransactionVerb("mint AMOUNT [ACCOUNT]", "Issue loan tokens", s.bindAmountAndAccount((*lend.Client).MintTokens)),
 		s.newTransactionVerb("fund AMOUNT", "Move your loan tokens into the pool", s.bindAmount((*lend.Client).FundPool)),
 		s.newTransactionVerb("withdraw AMOUNT [ACCOUNT]", "Move loan tokens out of the pool", s.bindAmountAndAccount((*lend.Client).WithdrawPool)),
-		s.newTransactionVerb("pause", "Stop claims, loans, releases and liquidations", s.bindClient((*lend.Client).Pause)),
+		s.newTransactionVerb("pause", "Stop claims, loans, liquidations, and releases from positions with debt", s.bindClient((*lend.Client).Pause)),
 		s.newTransactionVerb("unpause", "Resume after pause", s.bindClient((*lend.Client).Unpause)),
 		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole((*lend.Client).GrantRole)),
 		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role", s.bindRole((*lend.Client).RevokeRole)),
-		s.newTransactionVerb("add-custodian-key PUBLIC_KEY", "Add a key version for new deposits, also to the --deployment record", s.addCustodianKey),
+		addKey,
 		markLongRunning(upgrade),
 	}
 }
 
+// listSettings returns the settings of every contract version, and then those of version 4.
 func listSettings(parameters *lend.Parameters) []lend.Setting {
+	return append(listEarlierSettings(parameters), lend.NewFeeRateSetting(&parameters.FeeRateBounds),
+		lend.NewPriceQuorumSetting(&parameters.PriceQuorum), lend.NewTimelockSetting(&parameters.TimelockSeconds))
+}
+
+func listEarlierSettings(parameters *lend.Parameters) []lend.Setting {
 	return append(lend.ListSettings(&parameters.Risk), lend.NewPriceChangeSetting(&parameters.MaxPriceChangeBps))
+}
+
+// printSettings reads the settings that version has, besides those in parameters.
+func (s *lendSession) printSettings(ctx context.Context, version uint8, parameters lend.Parameters) error {
+	settings := listEarlierSettings(&parameters)
+	if version >= lend.FixedPaymentVersion {
+		var quorumErr, timelockErr error
+		feeRate, bounds, feeErr := s.reader.GetFeeRate(ctx)
+		parameters.PriceQuorum, quorumErr = s.reader.GetPriceQuorum(ctx)
+		parameters.TimelockSeconds, timelockErr = s.reader.GetTimelock(ctx)
+		if err := errors.Join(feeErr, quorumErr, timelockErr); err != nil {
+			return err
+		}
+		s.printField("fee rate", fmt.Sprintf("%d satoshis per virtual byte", feeRate))
+		parameters.FeeRateBounds, settings = bounds, listSettings(&parameters)
+	}
+	for _, setting := range settings {
+		s.printField(setting.Name, setting.Format())
+	}
+	return nil
+}
+
+func (s *lendSession) setFeeRate(ctx context.Context, args []string) (*types.Receipt, error) {
+	feeRate, err := strconv.ParseUint(strings.TrimSpace(args[0]), 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("invalid fee rate %q: expected 1..%d whole satoshis per virtual byte", args[0], math.MaxUint16)
+	}
+	return s.client.SetFeeRate(ctx, uint16(feeRate))
+}
+
+func (s *lendSession) reissuePayout(ctx context.Context, args []string) (*types.Receipt, error) {
+	deposit, err := s.findDeposit(ctx, args[0])
+	if err != nil {
+		return nil, err
+	}
+	return s.client.ReissuePayout(ctx, deposit.OutputId)
 }
 
 func (s *lendSession) setPrice(ctx context.Context, args []string) (*types.Receipt, error) {
@@ -61,6 +103,9 @@ func (s *lendSession) setPrice(ctx context.Context, args []string) (*types.Recei
 	}
 	if s.isFlagSet("force") {
 		return s.client.ForcePrice(ctx, price)
+	}
+	if s.isFlagSet("approve") {
+		return s.client.ApproveForcedPrice(ctx, price)
 	}
 	return s.client.SetPrice(ctx, price)
 }
@@ -105,59 +150,6 @@ func (s *lendSession) bindRole(
 	}
 }
 
-func (s *lendSession) deployContracts(ctx context.Context, _ []string) error {
-	if s.contract != "" {
-		return errors.New("--contract does not apply to deploy")
-	}
-	parameters, parametersErr := s.parseDeployFlags()
-	key, keyErr := s.loadSigningKey()
-	if err := errors.Join(parametersErr, keyErr); err != nil {
-		return err
-	}
-	// Creating the file first finds an unusable path before any gas is spent.
-	path := s.getDeploymentPath()
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
-	if err != nil {
-		return fmt.Errorf("--deployment must name a new file: %w", err)
-	}
-	defer file.Close()
-	deployment, err := lend.Deploy(ctx, s.node, key, parameters)
-	if err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	s.printField("contract", deployment.Lend)
-	s.printField("token", deployment.Token)
-	s.printField("deployment record", path)
-	return deployment.Save(path)
-}
-
-func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
-	custodianKey, err := s.parseCustodianKey(s.command.Flag("custodian-key").Value.String())
-	if err != nil {
-		return lend.Parameters{}, fmt.Errorf("--custodian-key: %w", err)
-	}
-	parameters := lend.NewParameters(custodianKey, s.getExternalNetwork())
-	if parameters.PoolAmount, err = lend.ParseDecimal(s.command.Flag("pool").Value.String(), lend.TokenDecimals); err != nil {
-		return lend.Parameters{}, fmt.Errorf("--pool: %w", err)
-	}
-	if parameters.Price, err = lend.ParseDecimal(s.command.Flag("price").Value.String(), lend.TokenDecimals); err != nil {
-		return lend.Parameters{}, fmt.Errorf("--price: %w", err)
-	}
-	return s.applySettingFlags(parameters)
-}
-
-// parseCustodianKey returns the devnet's custodian key if text is empty.
-func (s *lendSession) parseCustodianKey(text string) (*btcec.PublicKey, error) {
-	if text != "" {
-		return lend.ParsePublicKey(text)
-	}
-	key, err := loadCustodianKey(s.directory.CustodianKeyPath())
-	if err != nil {
-		return nil, fmt.Errorf("required outside a devnet (see `pinchain lend create-key`): %w", err)
-	}
-	return key.PubKey(), nil
-}
-
 func (s *lendSession) applySettingFlags(parameters lend.Parameters) (lend.Parameters, error) {
 	for _, setting := range listSettings(&parameters) {
 		if flag := s.command.Flag(setting.Name); flag.Changed {
@@ -169,33 +161,43 @@ func (s *lendSession) applySettingFlags(parameters lend.Parameters) (lend.Parame
 	return parameters, nil
 }
 
-// configureContract sends one transaction for the risk parameters, and one for the bound on a price change.
+// configureContract sends one transaction for the risk parameters, and one for each other setting. The timelock is
+// the last, so that a new delay does not apply to the others.
 func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	parameters, err := s.applySettingFlags(lend.Parameters{})
-	isGiven := func(setting lend.Setting) bool { return s.command.Flags().Changed(setting.Name) }
-	changesRisk, changesBound := slices.ContainsFunc(lend.ListSettings(&parameters.Risk), isGiven), isGiven(lend.NewPriceChangeSetting(nil))
-	if err == nil && !changesRisk && !changesBound {
+	if err != nil {
+		return err
+	}
+	var steps []func() (*types.Receipt, error)
+	addStep := func(send func() (*types.Receipt, error), settings ...lend.Setting) {
+		if slices.ContainsFunc(settings, func(setting lend.Setting) bool { return s.command.Flags().Changed(setting.Name) }) {
+			steps = append(steps, send)
+		}
+	}
+	addStep(func() (*types.Receipt, error) { return s.client.SetMaxPriceChange(ctx, parameters.MaxPriceChangeBps) }, lend.NewPriceChangeSetting(nil))
+	addStep(func() (*types.Receipt, error) { return s.client.UpdateParameters(ctx, s.applyRiskFlags) }, lend.ListSettings(&parameters.Risk)...)
+	addStep(func() (*types.Receipt, error) { return s.client.SetFeeRateBounds(ctx, parameters.FeeRateBounds) }, lend.NewFeeRateSetting(nil))
+	addStep(func() (*types.Receipt, error) { return s.client.SetPriceQuorum(ctx, parameters.PriceQuorum) }, lend.NewPriceQuorumSetting(nil))
+	addStep(func() (*types.Receipt, error) { return s.client.SetTimelock(ctx, parameters.TimelockSeconds) }, lend.NewTimelockSetting(nil))
+	if len(steps) == 0 {
 		return errors.New("no flag changes a parameter; see --help")
 	}
-	if err == nil && changesBound {
-		err = s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
-			return s.client.SetMaxPriceChange(ctx, parameters.MaxPriceChangeBps)
-		})
+	for _, send := range steps {
+		if err := s.runTransaction(ctx, nil, func(context.Context, []string) (*types.Receipt, error) { return send() }); err != nil {
+			return err
+		}
 	}
-	if err == nil && changesRisk {
-		err = s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
-			return s.client.UpdateParameters(ctx, func(risk *contracts.RiskParameters) error {
-				edited, err := s.applySettingFlags(lend.Parameters{Risk: *risk})
-				*risk = edited.Risk
-				return err
-			})
-		})
-	}
+	return nil
+}
+
+func (s *lendSession) applyRiskFlags(risk *contracts.RiskParameters) error {
+	edited, err := s.applySettingFlags(lend.Parameters{Risk: *risk})
+	*risk = edited.Risk
 	return err
 }
 
 func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*types.Receipt, error) {
-	key, err := lend.ParsePublicKey(args[0])
+	key, err := parseKeySet(s.command.Flags(), strings.Join(args, ""))
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +209,7 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 		}
 	}
 	receipt, err := s.client.AddCustodianKey(ctx, key)
-	if err != nil || s.contract != "" {
+	if err != nil || s.contract != "" || receipt == nil || s.client.FindScheduledOperation(receipt) != nil {
 		return receipt, err
 	}
 	// The record may lack a key that was added just before, and each key's index must be its version.
@@ -221,14 +223,15 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 	return receipt, nil
 }
 
-// completeRecord finishes an interrupted add-custodian-key. It returns outdatedErr unless key is all that the record lacks.
-func (s *lendSession) completeRecord(ctx context.Context, key *btcec.PublicKey, outdatedErr error) error {
+// completeRecord finishes an add-custodian-key that was interrupted, or that a Safe has sent.
+// It returns outdatedErr unless key is all that the record lacks.
+func (s *lendSession) completeRecord(ctx context.Context, key lend.KeySet, outdatedErr error) error {
 	deployment, err := s.client.NewVerifiedReader().FetchDeployment(ctx)
 	if err != nil {
 		return err
 	}
 	expected := s.client.Deployment
-	if expected.CustodianKeys = append(slices.Clone(expected.CustodianKeys), key.SerializeCompressed()); !reflect.DeepEqual(expected, deployment) {
+	if expected.CustodianKeys = append(slices.Clone(expected.CustodianKeys), key.Encode()); !reflect.DeepEqual(expected, deployment) {
 		return outdatedErr
 	}
 	if err := deployment.Save(s.getDeploymentPath()); err != nil {

@@ -23,6 +23,7 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 	}
 	return []*cobra.Command{
 		s.newQueryVerb("status", "Show the contract's addresses, pool, price and parameters", s.printStatus),
+		s.newQueryVerb("operations", "List the operations that wait for the timelock", s.printOperations),
 		s.newVerb("address [ACCOUNT]", "Print an account's deposit address on the external chain", s.printDepositAddress),
 		s.newQueryVerb("balance [ACCOUNT]", "Print an account's loan tokens", s.printBalance),
 		s.newQueryVerb("position [ACCOUNT]", "Show an account's collateral, debt and deposits", s.printPosition),
@@ -82,8 +83,8 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 	s.printField("paused", isPaused)
 	s.printField("pool", lend.FormatAmount(pool))
 	s.printField("price", fmt.Sprintf("%s per coin, set %s ago", lend.FormatAmount(price.Price), time.Duration(price.Age)*time.Second))
-	for _, setting := range listSettings(&lend.Parameters{Risk: parameters, MaxPriceChangeBps: maxPriceChange}) {
-		s.printField(setting.Name, setting.Format())
+	if err := s.printSettings(ctx, version, lend.Parameters{Risk: parameters, MaxPriceChangeBps: maxPriceChange}); err != nil {
+		return err
 	}
 	s.printField("contract version", version)
 	if network := s.getExternalNetwork(); time.Duration(parameters.MaxPinAge)*time.Second < lend.GetDefaultMaxPinAge(network) {

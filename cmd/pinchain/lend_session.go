@@ -30,6 +30,7 @@ type lendSession struct {
 	defaultAccountName string
 	accountsPath       string
 	keyPath            string
+	safe               string
 	maxFee             uint64
 	timeout            time.Duration
 
@@ -97,8 +98,11 @@ func (s *lendSession) parseAccount(text string) (common.Address, error) {
 	return deriveLendAddress(s.loadNamedKey(text))
 }
 
-// parseOptionalAccount returns the signing account if args is empty.
+// parseOptionalAccount returns the Safe or the signing account if args is empty.
 func (s *lendSession) parseOptionalAccount(args []string) (common.Address, error) {
+	if len(args) == 0 && s.safe != "" {
+		return s.parseAccount(s.safe)
+	}
 	if len(args) == 0 {
 		return deriveLendAddress(s.loadSigningKey())
 	}
@@ -151,7 +155,8 @@ func (s *lendSession) openClient(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.client = lend.NewClient(s.node, s.reader.Deployment, key); s.contract != "" {
+	s.client = lend.NewClient(s.node, s.reader.Deployment, key)
+	if s.client.Proposal, err = s.createProposal(); err == nil && s.contract != "" {
 		s.client.Deployment, err = s.client.NewVerifiedReader().FetchDeployment(ctx)
 		s.reader = s.client.Reader
 	}
@@ -174,10 +179,17 @@ func (s *lendSession) printReceipt(receipt *types.Receipt) {
 	for _, line := range s.client.Deployment.DescribeEvents(receipt) {
 		s.printLine("  %s", line)
 	}
+	if operation := s.client.FindScheduledOperation(receipt); operation != nil {
+		s.printLine("Nothing has changed yet: the timelock delays this operation. Repeat the command after %s.", formatUnixTime(operation.ReadyAt))
+	}
 }
 
 func (s *lendSession) printLine(format string, args ...any) {
-	fmt.Fprintf(s.command.OutOrStdout(), format+"\n", args...)
+	output := s.command.OutOrStdout()
+	if s.safe != "" {
+		output = s.command.ErrOrStderr() // Standard output has only the batch file.
+	}
+	fmt.Fprintf(output, format+"\n", args...)
 }
 
 func (s *lendSession) printField(name string, value any) {

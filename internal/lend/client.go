@@ -30,9 +30,13 @@ const MaxAuditAccounts = 64
 // Each operation returns the verified receipt of a successful transaction. If the contract refuses
 // it, the error wraps a *RevertError, and normally no transaction was sent. An operation retries a
 // submission until ctx ends, so ctx should have a deadline.
+//
+// An operation that must wait for the timelock is only scheduled by its first call: see FindScheduledOperation.
 type Client struct {
 	*Reader
-	sender *sender
+	// Proposal is normally nil. Otherwise operations append their calls to it, and return no receipt.
+	Proposal *Proposal
+	sender   *sender
 }
 
 // NewClient returns a Client that signs with key.
@@ -192,142 +196,16 @@ func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amoun
 	return c.sendToToken(ctx, tokenBinding.PackMint(recipient, amount))
 }
 
-// SetPrice needs RolePriceFeed. Version 1 bounds no change, so for it c applies the default bound to the last price.
-func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	versions, err := pollNodes(ctx, c.node, func(ctx context.Context, node Node) (uint8, error) {
-		return NewReader(node, Deployment{Lend: c.Deployment.Lend}).GetVersion(ctx)
-	})
-	if err == nil && slices.Min(versions) < accountListVersion {
-		err = c.checkPriceChange(ctx, price)
-	}
-	if IsRevert(err, "PriceChangeTooLarge") {
-		// Only a later version can prove itself, because version 1 lacks the view.
-		if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= accountListVersion {
-			err = nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
-}
-
-func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
-	last, err := c.NewVerifiedReader().GetPrice(ctx)
-	isTooLow := func(lower, higher *big.Int) bool {
-		return higher.Sign() > 0 && new(big.Rat).SetFrac(lower, higher).Cmp(big.NewRat(10_000-DefaultMaxPriceChangeBps, 10_000)) < 0
-	}
-	if err == nil && (isTooLow(price, last.Price) || isTooLow(last.Price, price)) {
-		return newRevertError("PriceChangeTooLarge", argumentsByName{"price": price, "referencePrice": last.Price})
-	}
-	return err
-}
-
-// ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, or RolePriceFeed for version 1.
-func (c *Client) ForcePrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	receipt, err := c.sendToLend(ctx, lendBinding.PackForcePrice(price))
-	if IsRevert(err, "") {
-		return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
+	receipt, err := c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: input})
+	if IsRevert(err, "OperationNotScheduled") {
+		return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackScheduleOperation(input)})
 	}
 	return receipt, err
 }
 
-// SetMaxPriceChange needs RoleAdmin.
-func (c *Client) SetMaxPriceChange(ctx context.Context, maxChangeBps uint16) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackSetMaxPriceChange(maxChangeBps))
-}
-
-// FundPool needs RoleTreasurer.
-func (c *Client) FundPool(ctx context.Context, amount *big.Int) (*types.Receipt, error) {
-	return c.sendWithAllowance(ctx, amount, lendBinding.PackFundPool(amount))
-}
-
-// WithdrawPool needs RoleTreasurer.
-func (c *Client) WithdrawPool(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackWithdrawPool(recipient, amount))
-}
-
-// Pause needs RolePauser.
-func (c *Client) Pause(ctx context.Context) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackPause())
-}
-
-// Unpause needs RolePauser.
-func (c *Client) Unpause(ctx context.Context) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackUnpause())
-}
-
-// SetParameters needs RoleAdmin.
-func (c *Client) SetParameters(ctx context.Context, parameters contracts.RiskParameters) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackSetParameters(parameters))
-}
-
-// UpdateParameters applies edit to the parameters, which it reads from a verified receipt. It needs RoleAdmin.
-// The contract refuses the result if they have changed since. Below version 3 it cannot, so the error
-// then tells that the change of another admin was undone.
-func (c *Client) UpdateParameters(ctx context.Context, edit func(*contracts.RiskParameters) error) (*types.Receipt, error) {
-	encoding, readReceipt, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackGetParameters())
-	if err != nil {
-		return nil, err
-	}
-	parameters, err := lendBinding.UnpackGetParameters(encoding)
-	if err = errors.Join(err, edit(&parameters)); err != nil {
-		return nil, err
-	}
-	receipt, err := c.sendToLend(ctx, lendBinding.PackReplaceParameters(crypto.Keccak256Hash(encoding), parameters))
-	if !IsRevert(err, "") {
-		return receipt, err
-	}
-	if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= replaceParametersVersion {
-		return nil, err
-	}
-	if receipt, err = c.SetParameters(ctx, parameters); err != nil {
-		return nil, err
-	}
-	var conflict error
-	err = c.visitLogs(ctx, readReceipt.BlockNumber.Uint64(), receipt.BlockNumber.Uint64(), func(log *types.Log) {
-		if log.TxHash != receipt.TxHash {
-			conflict = fmt.Errorf("transaction %s changed the parameters at the same time", log.TxHash)
-		}
-	}, contracts.DolmenLendParametersUpdatedEventName)
-	if err = errors.Join(conflict, err); err != nil {
-		return nil, fmt.Errorf("transaction %s is final, but may have undone another change (see `lend status`): %w", receipt.TxHash, err)
-	}
-	return receipt, nil
-}
-
-// AddCustodianKey needs RoleAdmin. The caller appends key to the CustodianKeys of its Deployment.
-func (c *Client) AddCustodianKey(ctx context.Context, key *btcec.PublicKey) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackAddCustodianKey(key.SerializeCompressed()))
-}
-
-// SetKeyRetired stops or resumes the crediting of the addresses of keyVersion. It needs RoleAdmin.
-func (c *Client) SetKeyRetired(ctx context.Context, keyVersion uint8, isRetired bool) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackSetKeyRetired(keyVersion, isRetired))
-}
-
-// MigrateDeposit orders the move of a deposit to the newest custodian key, for an external fee in
-// satoshis. It needs RoleAdmin.
-func (c *Client) MigrateDeposit(ctx context.Context, id bitcoin.OutputID, fee uint64) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackMigrateDeposit(id, new(big.Int).SetUint64(fee)))
-}
-
-// GrantRole needs RoleAdmin.
-func (c *Client) GrantRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
-}
-
-// RevokeRole needs RoleAdmin.
-func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))
-}
-
-func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
-	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Lend, Data: input})
-}
-
 func (c *Client) sendToToken(ctx context.Context, input []byte) (*types.Receipt, error) {
-	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Token, Data: input})
+	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Token, Data: input})
 }
 
 // sendWithAllowance approves maxAmount only if the allowance is what stops the operation, so an

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/big"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -30,6 +31,8 @@ const (
 	// pinAgeIntervals is the default limit of the pin's age, in external block intervals. One gap
 	// between blocks in three million is longer.
 	pinAgeIntervals = 15
+	// timelockIntervals is the recommended delay of the timelock, in external block intervals: two days on a public network.
+	timelockIntervals = 288
 )
 
 // GetDefaultMaxPinAge returns the age above which the pin of network counts as stalled.
@@ -37,27 +40,46 @@ func GetDefaultMaxPinAge(network bitcoin.Network) time.Duration {
 	return pinAgeIntervals * network.BlockInterval()
 }
 
+// GetRecommendedTimelock returns a delay in which borrowers can repay, and receive their deposits on network.
+func GetRecommendedTimelock(network bitcoin.Network) time.Duration {
+	return timelockIntervals * network.BlockInterval()
+}
+
+// FeeRateBounds limits the external fee that a price feed can set, in satoshis per virtual byte.
+type FeeRateBounds struct{ Min, Max uint16 }
+
+// defaultFeeRateBounds is the contract's initial value.
+var defaultFeeRateBounds = FeeRateBounds{1, 200}
+
 // Parameters configures a new deployment.
 type Parameters struct {
 	Risk contracts.RiskParameters
 	// MaxPriceChangeBps is the largest difference of two prices within an hour, as a share of the higher.
 	MaxPriceChangeBps uint16
-	// CustodianKey becomes key version 0.
-	CustodianKey *btcec.PublicKey
+	FeeRateBounds     FeeRateBounds
+	// PriceQuorum is the number of feeders whose reports a price needs.
+	PriceQuorum uint8
+	// TimelockSeconds delays every gain of power. 0 disables the timelock.
+	TimelockSeconds uint32
+	// HoldersByRole lists the accounts that get a role instead of the deployer. Nobody gets a role whose list is empty.
+	HoldersByRole map[Role][]common.Address
+	// Keys becomes key version 0.
+	Keys KeySet
 	// PoolAmount is minted into the pool.
 	PoolAmount *big.Int
 	Price      *big.Int
-	// Code is the hex creation code of the implementation.
-	Code string
+	// ReleasedCode is empty, or the hex creation code of an implementation below version 4, which has no modules.
+	ReleasedCode string
 }
 
-// DefaultParameters is NewParameters for the simulated external chain.
+// DefaultParameters is NewParameters for a single key on the simulated external chain.
 func DefaultParameters(custodianKey *btcec.PublicKey) Parameters {
-	return NewParameters(custodianKey, bitcoin.Regtest)
+	return NewParameters(NewSingleKeySet(custodianKey), bitcoin.Regtest)
 }
 
-// NewParameters returns the default parameters of a deployment whose deposits on network custodianKey controls.
-func NewParameters(custodianKey *btcec.PublicKey, network bitcoin.Network) Parameters {
+// NewParameters returns the default parameters of a deployment whose deposits on network keys control.
+// The deployer holds the roles, without a timelock.
+func NewParameters(keys KeySet, network bitcoin.Network) Parameters {
 	return Parameters{
 		Risk: contracts.RiskParameters{
 			LoanToValueBps:          7000,
@@ -69,10 +91,11 @@ func NewParameters(custodianKey *btcec.PublicKey, network bitcoin.Network) Param
 			MinDepositValue:         10_000,
 		},
 		MaxPriceChangeBps: DefaultMaxPriceChangeBps,
-		CustodianKey:      custodianKey,
+		FeeRateBounds:     defaultFeeRateBounds,
+		PriceQuorum:       1,
+		Keys:              keys,
 		PoolAmount:        NewAmount(1_000_000_000),
 		Price:             NewAmount(50_000),
-		Code:              contracts.DolmenLendMetaData.Bin,
 	}
 }
 
@@ -82,7 +105,7 @@ type Deployment struct {
 	// Lend is the address of the proxy.
 	Lend  common.Address `json:"lend"`
 	Token common.Address `json:"token"`
-	// CustodianKeys holds the compressed public keys, by key version.
+	// CustodianKeys holds the results of KeySet.Encode, by key version.
 	CustodianKeys []hexutil.Bytes `json:"custodian_keys"`
 }
 
@@ -133,26 +156,75 @@ type Call struct {
 	Data []byte
 }
 
+// implementationCodes creates the modules of the contract. The constructor of each but the first takes the one before it.
+var implementationCodes = []string{contracts.LendAdministrationMetaData.Bin, contracts.LendCustodyMetaData.Bin, contracts.DolmenLendMetaData.Bin}
+
+// buildModuleCreation returns the call that creates implementationCodes[index].
+func buildModuleCreation(index int, previousModule common.Address) Call {
+	code := common.FromHex(implementationCodes[index])
+	if index > 0 {
+		code = append(code, lendBinding.PackConstructor(previousModule)...)
+	}
+	return Call{Data: code}
+}
+
 // PlanDeployment returns the calls that deployer sends, with consecutive nonces from firstNonce, and
-// the deployment that results. deployer owns the token and holds every role.
+// the deployment that results. The first treasurer owns the token.
 func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Parameters) ([]Call, Deployment) {
-	token := crypto.CreateAddress(deployer, firstNonce)
-	implementation := crypto.CreateAddress(deployer, firstNonce+1)
-	proxy := crypto.CreateAddress(deployer, firstNonce+2)
-	custodianKey := parameters.CustodianKey.SerializeCompressed()
+	var calls []Call
+	addCreation := func(call Call) common.Address {
+		calls = append(calls, call)
+		return crypto.CreateAddress(deployer, firstNonce+uint64(len(calls)-1))
+	}
+	token := addCreation(Call{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)})
+	var implementation common.Address
+	if parameters.ReleasedCode != "" {
+		implementation = addCreation(Call{Data: common.FromHex(parameters.ReleasedCode)})
+	} else {
+		for index := range implementationCodes {
+			implementation = addCreation(buildModuleCreation(index, implementation))
+		}
+	}
+	custodianKey := parameters.Keys.Encode()
 	initializerCall := lendBinding.PackInitialize(deployer, token, custodianKey, parameters.Risk)
 	proxyArguments := contracts.NewLendProxy().PackConstructor(implementation, initializerCall)
-	calls := []Call{
-		{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)},
-		{Data: common.FromHex(parameters.Code)},
-		{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)},
-		{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)},
-		{To: &proxy, Data: lendBinding.PackSetPrice(parameters.Price)},
+	proxy := addCreation(Call{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)})
+	calls = append(calls, Call{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)})
+	if treasurers := parameters.HoldersByRole[RoleTreasurer]; len(treasurers) > 0 {
+		calls = append(calls, Call{To: &token, Data: tokenBinding.PackTransferOwnership(treasurers[0])})
 	}
-	if parameters.MaxPriceChangeBps != DefaultMaxPriceChangeBps {
-		calls = append(calls, Call{To: &proxy, Data: lendBinding.PackSetMaxPriceChange(parameters.MaxPriceChangeBps)})
+	for _, input := range parameters.planConfiguration(deployer) {
+		calls = append(calls, Call{To: &proxy, Data: input})
 	}
 	return calls, Deployment{deploymentFormatVersion, proxy, token, []hexutil.Bytes{custodianKey}}
+}
+
+// planConfiguration returns the inputs that follow the initializer. The timelock follows all that it would delay.
+func (p Parameters) planConfiguration(deployer common.Address) [][]byte {
+	inputs := [][]byte{lendBinding.PackSetPrice(p.Price)}
+	if p.MaxPriceChangeBps != DefaultMaxPriceChangeBps {
+		inputs = append(inputs, lendBinding.PackSetMaxPriceChange(p.MaxPriceChangeBps))
+	}
+	if p.FeeRateBounds != defaultFeeRateBounds {
+		inputs = append(inputs, lendBinding.PackSetFeeRateBounds(p.FeeRateBounds.Min, p.FeeRateBounds.Max))
+	}
+	if p.PriceQuorum != 1 {
+		inputs = append(inputs, lendBinding.PackSetPriceQuorum(p.PriceQuorum))
+	}
+	var renunciations [][]byte
+	for _, role := range Roles {
+		holders, isAssigned := p.HoldersByRole[role]
+		for _, holder := range holders {
+			inputs = append(inputs, lendBinding.PackGrantRole(role, holder))
+		}
+		if isAssigned && role != RoleGuardian && !slices.Contains(holders, deployer) {
+			renunciations = append(renunciations, lendBinding.PackRenounceRole(role, deployer))
+		}
+	}
+	if p.TimelockSeconds != 0 {
+		inputs = append(inputs, lendBinding.PackSetTimelock(p.TimelockSeconds))
+	}
+	return append(inputs, renunciations...)
 }
 
 // Deploy sends the calls of PlanDeployment from the account of operatorKey.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -32,7 +33,18 @@ func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
 	return lines
 }
 
-// argumentsByName holds the decoded arguments of an event or error.
+// DescribeCall returns the function and the arguments of a call of Dolmen Lend or its token, or else input in hex.
+func DescribeCall(input []byte) string {
+	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI()} {
+		arguments := argumentsByName{}
+		if method, err := contractABI.MethodById(input); err == nil && method.Inputs.UnpackIntoMap(arguments, input[len(method.ID):]) == nil {
+			return method.RawName + arguments.formatAll(method.Inputs)
+		}
+	}
+	return fmt.Sprintf("%x", input)
+}
+
+// argumentsByName holds the decoded arguments of an event, error or call.
 type argumentsByName map[string]any
 
 // formatAll returns " name=value" for each of inputs.
@@ -65,8 +77,11 @@ func (a argumentsByName) formatArgument(name string) string {
 		}
 		return "[" + strings.Join(texts, ", ") + "]"
 	case uint8:
-		if name == "state" {
+		switch name {
+		case "state":
 			return DepositState(value).String()
+		case "status":
+			return PayoutStatus(value).String()
 		}
 	case [32]byte:
 		if name == "role" || strings.HasSuffix(name, "Role") {
@@ -74,6 +89,12 @@ func (a argumentsByName) formatArgument(name string) string {
 		}
 		return fmt.Sprintf("%x", value)
 	case []byte:
+		switch name {
+		case "revertData":
+			return strconv.Quote(DecodeRevert(value).Error())
+		case "input":
+			return "(" + DescribeCall(value) + ")"
+		}
 		return fmt.Sprintf("%x", value)
 	}
 	return fmt.Sprintf("%+v", a[name])

@@ -18,13 +18,18 @@ var (
 	RoleTreasurer = Role(crypto.Keccak256Hash([]byte("TREASURER_ROLE")))
 	RolePauser    = Role(crypto.Keccak256Hash([]byte("PAUSER_ROLE")))
 	RoleUpgrader  = Role(crypto.Keccak256Hash([]byte("UPGRADER_ROLE")))
+	RoleGuardian  = Role(crypto.Keccak256Hash([]byte("GUARDIAN_ROLE")))
 )
 
+// Roles lists every role.
+var Roles = []Role{RolePriceFeed, RoleTreasurer, RolePauser, RoleUpgrader, RoleGuardian, RoleAdmin}
+
 // RoleNames lists the names that ParseRole accepts.
-const RoleNames = "admin, price-feed, treasurer, pauser or upgrader"
+const RoleNames = "admin, price-feed, treasurer, pauser, upgrader or guardian"
 
 var nameByRole = map[Role]string{
 	RoleAdmin: "admin", RolePriceFeed: "price-feed", RoleTreasurer: "treasurer", RolePauser: "pauser", RoleUpgrader: "upgrader",
+	RoleGuardian: "guardian",
 }
 
 // ParseRole is the inverse of Role.String.

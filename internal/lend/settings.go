@@ -39,6 +39,44 @@ func NewPriceChangeSetting(bps *uint16) Setting {
 	return newPercentSetting("max-price-change", "largest difference of two prices within an hour, in percent of the higher", bps)
 }
 
+// NewFeeRateSetting returns the Setting of the bounds of the external fee rate.
+func NewFeeRateSetting(bounds *FeeRateBounds) Setting {
+	return Setting{
+		Name:        "fee-rate-bounds",
+		Description: "MIN..MAX of the external fee rate that a price feed can set, in satoshis per virtual byte",
+		Format:      func() string { return fmt.Sprintf("%d..%d", bounds.Min, bounds.Max) },
+		Parse: func(text string) error {
+			minText, maxText, _ := strings.Cut(text, "..")
+			minRate, minErr := strconv.ParseUint(strings.TrimSpace(minText), 10, 16)
+			maxRate, maxErr := strconv.ParseUint(strings.TrimSpace(maxText), 10, 16)
+			if minErr != nil || maxErr != nil || minRate == 0 || minRate > maxRate {
+				return fmt.Errorf("invalid bounds %q: expected MIN..MAX within 1..%d, such as 1..200", text, math.MaxUint16)
+			}
+			*bounds = FeeRateBounds{uint16(minRate), uint16(maxRate)}
+			return nil
+		},
+	}
+}
+
+// NewPriceQuorumSetting returns the Setting of the number of feeders that a price needs.
+func NewPriceQuorumSetting(quorum *uint8) Setting {
+	return newDecimalSetting("price-quorum", "number of price feeds whose fresh reports a price needs; above 1, their median applies", quorum, 0, "")
+}
+
+// NewTimelockSetting returns the Setting of the timelock's delay.
+func NewTimelockSetting(seconds *uint32) Setting {
+	setting := newDurationSetting("timelock", "delay of upgrades, new keys, grants and parameters; 0 disables it", seconds)
+	parseDuration := setting.Parse
+	setting.Parse = func(text string) error {
+		if duration, err := time.ParseDuration(strings.TrimSpace(text)); err != nil || duration != 0 {
+			return parseDuration(text)
+		}
+		*seconds = 0
+		return nil
+	}
+	return setting
+}
+
 func newPercentSetting(name, description string, bps *uint16) Setting {
 	setting := newDecimalSetting(name, description, bps, PercentDecimals, "%")
 	parsePercent := setting.Parse
@@ -51,7 +89,7 @@ func newPercentSetting(name, description string, bps *uint16) Setting {
 	return setting
 }
 
-func newDecimalSetting[Field uint16 | uint64](name, description string, field *Field, decimals int, unit string) Setting {
+func newDecimalSetting[Field uint8 | uint16 | uint64](name, description string, field *Field, decimals int, unit string) Setting {
 	formatUnits := func(units Field) string { return FormatDecimal(new(big.Int).SetUint64(uint64(units)), decimals) + unit }
 	return Setting{
 		Name:        name,

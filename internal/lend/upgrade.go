@@ -8,16 +8,16 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-
-	"github.com/pinchain/pinchain/contracts"
-	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// UpgradeContract deploys the implementation that is compiled into this program, and points the
-// proxy at it. It then lists knownAccounts in the contract. From version 1 it also lists the accounts in
-// the nodes' events, and needs knownAccounts if those are pruned. It needs RoleUpgrader, and can be repeated.
-// The caller runs CheckUpgradable first.
+// UpgradeContract deploys the implementation that is compiled into this program, and points the proxy at it. If its
+// account has already scheduled an upgrade, it sends that one instead. It then lists knownAccounts in the contract.
+// From version 1 it also lists the accounts in the nodes' events, and needs knownAccounts if those are pruned.
+// It needs RoleUpgrader, and can be repeated. The caller runs CheckUpgradable first.
 func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Address) (*types.Receipt, error) {
+	if c.Proposal != nil && errors.Is(c.CheckCurrentVersion(ctx), ErrUpgradeRequired) {
+		return nil, errors.New("the upgrade from version 1 takes several dependent transactions, so it needs the key of an upgrader")
+	}
 	book := NewBook(knownAccounts)
 	if _, err := book.ListPositions(ctx, c.Reader, 0); err != nil {
 		return nil, err
@@ -25,11 +25,12 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	if !book.IsComplete() && len(knownAccounts) == 0 {
 		return nil, ErrAccountsPruned
 	}
-	receipt, err := c.sender.sendCall(ctx, Call{Data: common.FromHex(contracts.DolmenLendMetaData.Bin)})
+	input, err := c.prepareUpgrade(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("deploy the implementation: %w", err)
+		return nil, err
 	}
-	if receipt, err = c.sendToLend(ctx, lendBinding.PackUpgradeToAndCall(receipt.ContractAddress, nil)); err != nil {
+	receipt, err := c.sendToLend(ctx, input)
+	if err != nil {
 		return nil, err
 	}
 	if err := c.completeUpgrade(ctx, receipt, knownAccounts); err != nil {
@@ -38,15 +39,38 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	return receipt, nil
 }
 
+// prepareUpgrade returns the input of the upgrade that the account of c has scheduled, or else deploys the implementation.
+func (c *Client) prepareUpgrade(ctx context.Context) ([]byte, error) {
+	operations, err := c.NewVerifiedReader().ListOperations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, operation := range operations {
+		if operation.Sender == c.getCaller() && operation.GetFunctionName() == "upgradeToAndCall" {
+			return operation.Input, nil
+		}
+	}
+	var module common.Address
+	for index := range implementationCodes {
+		receipt, err := c.sender.sendCall(ctx, buildModuleCreation(index, module))
+		if err != nil {
+			return nil, fmt.Errorf("deploy the implementation: %w", err)
+		}
+		module = receipt.ContractAddress
+	}
+	return lendBinding.PackUpgradeToAndCall(module, nil), nil
+}
+
 // completeUpgrade lists, after version 1, the union of the nodes' accounts, so that none can omit one. A single node
 // must prove its list up to the block of receipt, which replaced the code.
 func (c *Client) completeUpgrade(ctx context.Context, receipt *types.Receipt, knownAccounts []common.Address) error {
 	var lists [][]common.Address
 	err := c.NewVerifiedReader().CheckCurrentVersion(ctx)
-	if errors.Is(err, ErrUpgradeRequired) && toGroup(c.node).countToleratedLiars() == 0 {
+	isVersion1 := errors.Is(err, ErrUpgradeRequired)
+	if isVersion1 && toGroup(c.node).countToleratedLiars() == 0 {
 		lists = make([][]common.Address, 1)
 		lists[0], err = c.proveCreditedAccounts(ctx, receipt, len(knownAccounts) > 0)
-	} else if errors.Is(err, ErrUpgradeRequired) {
+	} else if isVersion1 {
 		lists, err = CollectCurrentAnswers(ctx, c, func(ctx context.Context, r *Reader) ([]common.Address, error) {
 			return r.listCreditedAccounts(ctx, len(knownAccounts) > 0)
 		})
@@ -59,10 +83,10 @@ func (c *Client) completeUpgrade(ctx context.Context, receipt *types.Receipt, kn
 			return err
 		}
 	}
-	if _, err := c.sendToLend(ctx, lendBinding.PackCompleteUpgrade()); err != nil {
-		return err
+	if isVersion1 {
+		_, err = c.sendToLend(ctx, lendBinding.PackCompleteUpgrade())
 	}
-	return c.searchPayments(ctx, bitcoin.OutputID{})
+	return err
 }
 
 // listCreditedAccounts returns the accounts in the node's events. It fails unless a verified receipt credits each.

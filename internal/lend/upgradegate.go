@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -17,19 +16,15 @@ import (
 // SettlementDepth is the number of confirmations from which no reorg is expected to exchange a payment for another version.
 const SettlementDepth = 144
 
-// ErrUnsettled refuses an upgrade that changes how the contract credits payments.
+// ErrUnsettled refuses the upgrade to FixedPaymentVersion.
 var ErrUnsettled = errors.New("payouts from before the upgrade are not settled")
 
-// IsCreditable reports whether a payment of o has several versions, and may have an output that can be claimed.
-func (o PayoutOrder) IsCreditable() bool {
-	return o.MigrationFee == 0 && (o.SurplusValue >= MinOutputValue || txscript.IsPayToWitnessScriptHash(o.PayeeScript))
-}
-
-// CheckUpgradable must directly precede UpgradeContract. It returns an error that wraps ErrUnsettled while a payment
-// that was signed without a registration could still get a second credit. The payouts of ignoredOutputs do not count.
+// CheckUpgradable must directly precede UpgradeContract. It returns an error that wraps ErrUnsettled while a payout of a
+// contract below FixedPaymentVersion is not settled: later versions neither pay it, nor know the versions of its payment.
+// The payouts of ignoredOutputs do not count.
 func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.OutPoint) error {
 	// getVersion cannot tell, because it reports the old version until the upgrade from version 1 is complete.
-	if registersPayments, err := c.canRegisterPayments(ctx); registersPayments || err != nil {
+	if _, err := c.NewVerifiedReader().GetTimelock(ctx); !IsVerifiedRevert(err, "") {
 		return err
 	}
 	// The deployment record may lack the key of a surplus.
@@ -38,7 +33,7 @@ func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.Out
 		return err
 	}
 	return NewReader(c.NewVerifiedReader().node, deployment).CheckSettled(ctx, func(payout contracts.PayoutView) bool {
-		return NewPayoutOrder(payout).IsCreditable() && !slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
+		return !slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
 	})
 }
 

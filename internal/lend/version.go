@@ -10,9 +10,9 @@ import (
 
 const (
 	// ContractVersion is the version of the contract that is compiled into this program. Release 0.1.0 deployed version 1.
-	ContractVersion = 3
-	// PaymentRegistrationVersion added registerPayments.
-	PaymentRegistrationVersion = 3
+	ContractVersion = 4
+	// FixedPaymentVersion added one txid for each payout, quorums of keys, the timelock and the median price.
+	FixedPaymentVersion = 4
 	// accountListVersion added the list of accounts, key rotation and the bound on a price change.
 	accountListVersion = 2
 	// replaceParametersVersion added replaceParameters and releaseSmallOutput.
@@ -59,6 +59,23 @@ func (r *Reader) CheckCurrentVersion(ctx context.Context) error {
 
 func (c *Client) sendToCurrentVersion(ctx context.Context, input []byte) (*types.Receipt, error) {
 	if err := c.CheckCurrentVersion(ctx); err != nil {
+		return nil, err
+	}
+	return c.sendToLend(ctx, input)
+}
+
+// CheckVersion4 returns an error that wraps ErrContractOutdated if the contract is below FixedPaymentVersion.
+func (r *Reader) CheckVersion4(ctx context.Context) error {
+	return r.checkDeployedVersion(ctx, func(version uint8) error {
+		if version < FixedPaymentVersion {
+			return fmt.Errorf("%w: it has version %d, which cannot do this: run `pinchain lend upgrade`", ErrContractOutdated, version)
+		}
+		return nil
+	})
+}
+
+func (c *Client) sendToVersion4(ctx context.Context, input []byte) (*types.Receipt, error) {
+	if err := c.CheckVersion4(ctx); err != nil {
 		return nil, err
 	}
 	return c.sendToLend(ctx, input)

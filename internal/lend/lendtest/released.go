@@ -19,20 +19,27 @@ var releasedCode string
 //go:embed testdata/DolmenLend-version-2.hex
 var version2Code string
 
+// version3Code is the creation code of DolmenLend at commit dc017e0.
+//
+//go:embed testdata/DolmenLend-version-3.hex
+var version3Code string
+
 // Deployer is the type of lend.Deploy.
 type Deployer func(context.Context, lend.Node, *ecdsa.PrivateKey, lend.Parameters) (lend.Deployment, error)
 
 // DeployerByVersion has a Deployer for each version of the contract that a chain can hold.
-var DeployerByVersion = map[string]Deployer{"version 1": DeployReleased, "version 2": DeployVersion2, "version 3": lend.Deploy}
+var DeployerByVersion = map[string]Deployer{"version 1": DeployReleased, "version 2": DeployVersion2, "version 3": DeployVersion3, "version 4": lend.Deploy}
 
-// DeployVersion2 is lend.Deploy with the released contract of version 2.
-func DeployVersion2(ctx context.Context, node lend.Node, operatorKey *ecdsa.PrivateKey, parameters lend.Parameters) (lend.Deployment, error) {
-	parameters.Code = strings.TrimSpace(version2Code)
-	return lend.Deploy(ctx, node, operatorKey, parameters)
-}
+// These are lend.Deploy with the contract of release 0.1.0, and with the released contracts of versions 2 and 3.
+var (
+	DeployReleased = newDeployer(releasedCode)
+	DeployVersion2 = newDeployer(version2Code)
+	DeployVersion3 = newDeployer(version3Code)
+)
 
-// DeployReleased is lend.Deploy with the contract of release 0.1.0.
-func DeployReleased(ctx context.Context, node lend.Node, operatorKey *ecdsa.PrivateKey, parameters lend.Parameters) (lend.Deployment, error) {
-	parameters.Code = strings.TrimSpace(releasedCode)
-	return lend.Deploy(ctx, node, operatorKey, parameters)
+func newDeployer(code string) Deployer {
+	return func(ctx context.Context, node lend.Node, operatorKey *ecdsa.PrivateKey, parameters lend.Parameters) (lend.Deployment, error) {
+		parameters.ReleasedCode = strings.TrimSpace(code)
+		return lend.Deploy(ctx, node, operatorKey, parameters)
+	}
 }

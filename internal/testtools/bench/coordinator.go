@@ -84,7 +84,7 @@ func describeLoanBook(data *dataset.Dataset) *record.LoanBook {
 	parameters := data.GetParameters()
 	book := &record.LoanBook{
 		Lend: data.Deployment.Lend, Token: data.Deployment.Token, Probe: data.Probe, Watchlist: data.Watchlist, Operator: data.Addresses[data.OperatorIndex()],
-		CustodianKey: parameters.CustodianKey.SerializeCompressed(), Parameters: parameters.Risk, Price: parameters.Price,
+		CustodianKey: parameters.Keys.Encode(), Parameters: parameters.Risk, Price: parameters.Price,
 		PoolBalance: parameters.PoolAmount, Accounts: make([]record.Account, data.Config.AccountCount),
 	}
 	for index := range book.Accounts {
