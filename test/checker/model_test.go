@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/big"
@@ -57,7 +58,9 @@ func TestModelPredictsRandomWorkload(t *testing.T) {
 	}
 	lendABI, err := contracts.DolmenLendMetaData.ParseABI()
 	require.NoError(t, err)
-	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositReleased", "DepositRestored", "DepositSeized", "Repaid"} {
+	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositReleased", "DepositRestored", "DepositSeized", "Repaid",
+		"BatchItemRefused", "FeeRateUpdated", "PaymentAnnounced", "PayoutSettled",
+	} {
 		require.True(t, hasTopic[lendABI.Events[name].ID], "no seed caused a %s event", name)
 	}
 }
@@ -66,7 +69,7 @@ func (w *workload) runSteps() {
 	w.MineBlocks(20)
 	w.minePayment()
 	steps := slices.Concat(
-		[]func(){w.minePayment, w.minePayment, w.mineSpends, w.replaceBlocks, w.changePrice, w.advanceTime, w.callToken, w.callProbe},
+		[]func(){w.minePayment, w.minePayment, w.mineSpends, w.replaceBlocks, w.changePrice, w.advanceTime, w.callToken, w.callProbe, w.settlePayouts},
 		slices.Repeat([]func(){w.callLendFunctions}, 8),
 	)
 	for range workloadStepCount {
@@ -95,6 +98,35 @@ func (w *workload) pickOutpoint() wire.OutPoint {
 		outpoint.Hash[0]++ // This is the last byte in display order, which an output ID omits.
 	}
 	return outpoint
+}
+
+func (w *workload) pickClaim() contracts.DepositClaim {
+	outpoint := w.pickOutpoint()
+	return contracts.DepositClaim{Account: w.Accounts[w.ownerIndexes[outpoint]].Address, Txid: bitcoin.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}
+}
+
+func (w *workload) pickSeizure() contracts.Seizure {
+	return contracts.Seizure{OutputId: bitcoin.NewOutputID(w.pickOutpoint()), MaxRepayment: w.pickAmount()}
+}
+
+// settlePayouts announces every payment, mines some, and records the outcomes.
+func (w *workload) settlePayouts() {
+	var ids [][32]byte
+	var payments []*wire.MsgTx
+	for _, log := range w.ExecuteCalls(operatorIndex, &w.book.Lend, lendBinding.PackAnnouncePayments(common.Big0, math.MaxBig256))[0].Logs {
+		event, err := lendBinding.UnpackPaymentAnnouncedEvent(log)
+		require.NoError(w.t, err)
+		payment := new(wire.MsgTx)
+		require.NoError(w.t, payment.Deserialize(bytes.NewReader(event.Transaction)))
+		output, err := w.External.NewView(w.Pin).GetOutput(payment.TxIn[0].PreviousOutPoint)
+		require.NoError(w.t, err)
+		if ids = append(ids, event.OutputId); output.Status == bitcoin.StatusUnspent && w.random.IntN(3) == 0 {
+			payments = append(payments, payment)
+		}
+	}
+	w.MineBlocks(1, payments...)
+	w.callLend(operatorIndex, lendBinding.PackRecordPayouts(ids[w.random.IntN(1+len(ids)):]))
+	w.recordView(w.book.Lend, lendBinding.PackListPayouts(common.Big1, common.Big32))
 }
 
 func (w *workload) minePayment() {
@@ -173,6 +205,10 @@ func (w *workload) callLendFunctions() {
 			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
 			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
 			lendBinding.PackRequestRelease(bitcoin.NewOutputID(outpoint), pickElement(w.random, payeeScripts...)),
+			lendBinding.PackClaimDeposits([]contracts.DepositClaim{w.pickClaim(), w.pickClaim(), w.pickClaim()}),
+			lendBinding.PackLiquidateDeposits([]contracts.Seizure{w.pickSeizure(), w.pickSeizure()}, pickElement(w.random, payeeScripts...)),
+			lendBinding.PackSetFeeRate(pickElement[uint16](w.random, 0, 1, 30, 200, 201)),
+			lendBinding.PackRefreshPayout(bitcoin.NewOutputID(outpoint)),
 			lendBinding.PackSetPrice(pickElement(w.random, common.Big0, math.MaxBig256, w.book.Price)),
 		)
 		if w.random.IntN(30) == 0 {

@@ -72,6 +72,11 @@ func (n *network) callLend(senderIndex int, inputs ...[]byte) uint64 {
 	return n.getHeight()
 }
 
+// recordView executes a view of target in a transaction, as a verified read does.
+func (n *network) recordView(target common.Address, input []byte) {
+	n.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(target, input)...))
+}
+
 func (n *network) setPrice(price *big.Int) {
 	n.callLend(operatorIndex, lendBinding.PackSetPrice(price))
 }

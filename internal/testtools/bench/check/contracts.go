@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
@@ -21,16 +19,13 @@ type contractChecker struct {
 	*checker
 	// isCredited follows the chain's events, so that credit_once does not rest on the model's state.
 	isCredited map[pinapi.Outpoint]bool
-	// claimedOutpoints has, by ID, the outputs that got a credit during the run and have not lost it to another.
-	claimedOutpoints map[common.Hash]pinapi.Outpoint
-	nextNonces       map[common.Address]uint64
+	nextNonces map[common.Address]uint64
 }
 
 func (c *checker) checkContracts(ctx context.Context) error {
 	c.model = loanmodel.New(c.book, c.network.ChainID, c.blocks[0].timestampMs/1000, c.external)
 	follower := contractChecker{
 		checker: c, isCredited: make(map[pinapi.Outpoint]bool), nextNonces: make(map[common.Address]uint64),
-		claimedOutpoints: make(map[common.Hash]pinapi.Outpoint),
 	}
 	for _, account := range c.book.Accounts {
 		for _, outpoint := range account.Deposits {
@@ -44,7 +39,7 @@ func (c *contractChecker) checkBlock(block *record.Block) error {
 	height := block.Header.Number.Uint64()
 	pin := c.blocks[height].pin
 	c.external.SetPin(pin)
-	c.model.StartBlock(block.Header.Time, height > 0 && pin != c.blocks[height-1].pin)
+	c.model.StartBlock(height, block.Header.Time, height > 0 && pin != c.blocks[height-1].pin)
 	transactions, err := c.decodeUserTransactions(block)
 	if err != nil {
 		return err
@@ -81,15 +76,10 @@ func (c *contractChecker) checkNonce(transaction *userTransaction) {
 func (c *contractChecker) checkCredits(transaction *userTransaction) {
 	for _, credit := range c.listCredits(transaction.Logs) {
 		c.addChecked(CreditOnce, 1)
-		if credit.ReplacedID != (common.Hash{}) {
-			if replaced, hasCredit := c.claimedOutpoints[credit.ReplacedID]; !hasCredit || c.external.GetOutput(replaced).Status != chainmodel.StatusAbsent {
-				c.addViolation(CreditOnce, "%s replaces output %s, which has no credit or is on the pinned chain", transaction, credit.ReplacedID)
-			}
-			delete(c.claimedOutpoints, credit.ReplacedID)
-		} else if c.isCredited[credit.Outpoint] {
+		if c.isCredited[credit.Outpoint] {
 			c.addViolation(CreditOnce, "%s credits output %v a second time", transaction, credit.Outpoint)
 		}
-		c.isCredited[credit.Outpoint], c.claimedOutpoints[chainmodel.ComputeOutputID(credit.Outpoint)] = true, credit.Outpoint
+		c.isCredited[credit.Outpoint] = true
 		if answer := c.external.GetOutput(credit.Outpoint); !loanmodel.IsSpendable(answer) || answer.Value != credit.Value {
 			c.addViolation(CreditOnce, "%s credits %d satoshis for output %v, whose state at the pin is %+v", transaction, credit.Value, credit.Outpoint, answer)
 		}
@@ -120,8 +110,6 @@ func (c *contractChecker) checkOutcome(transaction *userTransaction) uint64 {
 		}
 		if expectedCredits, credits := c.listCredits(expected.Logs), c.listCredits(actual.Logs); len(expectedCredits) > len(credits) {
 			c.addViolation(CreditOnce, "%s is a valid first claim, but credits nothing", transaction)
-		} else if len(expectedCredits) > 0 && expectedCredits[0].ReplacedID != (common.Hash{}) && credits[0].ReplacedID == (common.Hash{}) {
-			c.addViolation(CreditOnce, "%s credits a second version of a payment, beside output %s", transaction, expectedCredits[0].ReplacedID)
 		}
 	}
 	return expected.QueryCount
@@ -136,7 +124,7 @@ func describeDifference(actual record.Transaction, expected loanmodel.Outcome) s
 		return fmt.Sprintf("it reverted after %d gas, expected success", actual.GasUsed)
 	}
 	for index := range min(len(actual.Logs), len(expected.Logs)) {
-		if a, b := actual.Logs[index], expected.Logs[index]; a.Address != b.Address || !slices.Equal(a.Topics, b.Topics) || !bytes.Equal(a.Data, b.Data) {
+		if a, b := actual.Logs[index], expected.Logs[index]; !loanmodel.MatchLog(a, b) {
 			return fmt.Sprintf("log %d is %.256x, expected %.256x", index, a, b)
 		}
 	}

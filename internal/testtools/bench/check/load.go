@@ -94,6 +94,7 @@ func (c *checker) addBlock(block *record.Block) error {
 		for _, credit := range c.listCredits(transaction.Logs) {
 			c.filter.AddOutpoint(credit.Outpoint)
 		}
+		c.addKeys(nil, loanmodel.ListAnnouncedTxids(transaction.Logs))
 	}
 	c.blocks = append(c.blocks, local)
 	return nil

@@ -79,6 +79,14 @@ func (m *Model) SetPin(pin *Block) {
 // GetPinnedHash returns the hash of the pin's ancestor at height.
 func (m *Model) GetPinnedHash(height uint32) common.Hash { return m.chain[height].Hash }
 
+// IsPinned reports whether the pin or its ancestor at height has hash.
+func (m *Model) IsPinned(height uint32, hash common.Hash) bool {
+	return int(height) < len(m.chain) && m.chain[height].Hash == hash
+}
+
+// GetPinHeight returns the height of the pin.
+func (m *Model) GetPinHeight() uint32 { return uint32(len(m.chain) - 1) }
+
 // HasHeaderBefore reports whether one of the last blockCount blocks up to the pin has a HeaderTime below limit.
 func (m *Model) HasHeaderBefore(blockCount int, limit uint64) bool {
 	return slices.ContainsFunc(m.chain[max(0, len(m.chain)-blockCount):], func(block *Block) bool { return block.HeaderTime < limit })
@@ -106,7 +114,7 @@ func (m *Model) GetAnswer(output *Output) Answer {
 	if creator == nil {
 		return Answer{}
 	}
-	pinHeight := uint32(len(m.chain) - 1)
+	pinHeight := m.GetPinHeight()
 	answer := Answer{
 		Status: StatusUnspent, IsCoinbase: output.transaction.isCoinbase, Height: creator.Height,
 		Confirmations: pinHeight - creator.Height + 1, Value: output.value, ScriptHash: output.scriptHash,

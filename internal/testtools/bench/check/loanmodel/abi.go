@@ -1,7 +1,10 @@
 package loanmodel
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -26,16 +29,18 @@ type event struct {
 var (
 	eventApproval           = newEvent("Approval(address,address,uint256)", 2)
 	eventBadDebtDetected    = newEvent("BadDebtDetected(address,uint256)", 1)
+	eventBatchItemRefused   = newEvent("BatchItemRefused(uint256,bytes)", 0)
 	eventBorrowed           = newEvent("Borrowed(address,uint256,uint64,uint256)", 1)
 	eventCollateralChecked  = newEvent("CollateralChecked(address,uint64,uint256)", 1)
 	eventDepositCredited    = newEvent("DepositCredited(address,bytes32,bytes32,uint32,uint64)", 2)
 	eventDepositEvicted     = newEvent("DepositEvicted(address,bytes32)", 2)
 	eventDepositImpaired    = newEvent("DepositImpaired(address,bytes32)", 2)
 	eventDepositReleased    = newEvent("DepositReleased(address,bytes32,uint64,uint256)", 2)
-	eventDepositReplaced    = newEvent("DepositReplaced(address,bytes32,bytes32,bytes32,uint32,uint64)", 3)
 	eventDepositRestored    = newEvent("DepositRestored(address,bytes32)", 2)
 	eventDepositSeized      = newEvent("DepositSeized(address,bytes32,address,uint256,uint64,uint256)", 3)
-	eventPayoutRefreshed    = newEvent("PayoutRefreshed(bytes32,bytes32)", 1)
+	eventFeeRateUpdated     = newEvent("FeeRateUpdated(uint16,uint16,uint16)", 0)
+	eventPaymentAnnounced   = newEvent("PaymentAnnounced(bytes32,uint256,address,uint8,uint64,uint64,bytes32,bytes)", 1)
+	eventPayoutSettled      = newEvent("PayoutSettled(bytes32,uint8,bytes32)", 1)
 	eventPayoutCreated      = newEvent("PayoutCreated(bytes32,uint256,bytes,uint64,uint64)", 1)
 	eventPositionsAudited   = newEvent("PositionsAudited(uint64[])", 0)
 	eventPriceUpdated       = newEvent("PriceUpdated(uint256)", 0)
@@ -57,24 +62,36 @@ func (e event) buildLog(contract common.Address, words []common.Hash) record.Log
 	return log
 }
 
-// Credit is a DepositCredited or DepositReplaced event.
+// MatchLog reports whether actual is the predicted log expected.
+func MatchLog(actual, expected record.Log) bool {
+	if expected.Topics[0] == eventBatchItemRefused.topic {
+		actual.Data = actual.Data[:min(len(actual.Data), len(expected.Data))]
+	}
+	return actual.Address == expected.Address && slices.Equal(actual.Topics, expected.Topics) && bytes.Equal(actual.Data, expected.Data)
+}
+
+// Credit is a DepositCredited event.
 type Credit struct {
 	Outpoint pinapi.Outpoint
 	Value    uint64
-	// ReplacedID is the output that loses the credit, or zero.
-	ReplacedID common.Hash
 }
 
 // ParseCredit returns false if log is another event. It ignores the log's address.
 func ParseCredit(log record.Log) (Credit, bool) {
-	var replacedID common.Hash
-	if len(log.Topics) == 4 && log.Topics[0] == eventDepositReplaced.topic {
-		replacedID = log.Topics[3]
-	} else if len(log.Topics) == 0 || log.Topics[0] != eventDepositCredited.topic {
+	if len(log.Topics) == 0 || log.Topics[0] != eventDepositCredited.topic {
 		return Credit{}, false
 	}
 	fields := decoder{data: log.Data}
-	return Credit{fields.readOutpoint(), fields.readUint(64), replacedID}, true
+	return Credit{fields.readOutpoint(), fields.readUint(64)}, true
+}
+
+// encodeBytes returns the tail of a value of type bytes.
+func encodeBytes(content []byte) []common.Hash {
+	words := []common.Hash{encodeUint(uint64(len(content)))}
+	for chunk := range slices.Chunk(content, wordBytes) {
+		words = append(words, common.Hash(common.RightPadBytes(chunk, wordBytes)))
+	}
+	return words
 }
 
 func encodeAddress(address common.Address) common.Hash { return common.BytesToHash(address[:]) }
@@ -115,6 +132,14 @@ func (d *decoder) readAmount() uint256.Int { return d.readBits(256) }
 func (d *decoder) readUint(bitCount int) uint64 {
 	value := d.readBits(bitCount)
 	return value.Uint64()
+}
+
+// readCount saturates a uint256.
+func (d *decoder) readCount() uint64 {
+	if value := d.readAmount(); value.IsUint64() {
+		return value.Uint64()
+	}
+	return math.MaxUint64
 }
 
 func (d *decoder) readAddress() common.Address {

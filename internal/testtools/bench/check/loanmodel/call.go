@@ -39,15 +39,19 @@ type functionTable map[[selectorBytes]byte]function
 
 var (
 	lendFunctions = newFunctionTable(
+		function{"announcePayments(uint256,uint256)", decodeAnnouncePayments},
 		function{"auditPositions(address[])", decodeAuditPositions},
 		function{"borrow(uint256)", decodeBorrow},
 		function{"checkCollateral(address)", decodeCheckCollateral},
 		function{"claimDeposit(address,uint8,bytes32,uint32)", decodeClaimDeposit},
+		function{"claimDeposits((address,uint8,bytes32,uint32)[])", decodeClaimDeposits},
 		function{"liquidate(bytes32,uint256,bytes)", decodeLiquidate},
+		function{"liquidateDeposits((bytes32,uint256)[],bytes)", decodeLiquidateDeposits},
+		function{"recordPayouts(bytes32[])", decodeRecordPayouts},
 		function{"refreshPayout(bytes32)", decodeRefreshPayout},
-		function{"registerPayments((bytes32,uint64,uint64)[])", decodeRegisterPayments},
 		function{"repay(address,uint256)", decodeRepay},
 		function{"requestRelease(bytes32,bytes)", decodeRequestRelease},
+		function{"setFeeRate(uint16)", decodeSetFeeRate},
 		function{"setPrice(uint256)", decodeSetPrice},
 	)
 	tokenFunctions = newFunctionTable(

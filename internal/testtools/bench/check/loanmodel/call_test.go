@@ -28,8 +28,10 @@ func FuzzDecodeCall(f *testing.F) {
 	f.Fuzz(func(t *testing.T, addressByte byte, input []byte) {
 		if call, _ := DecodeCall(book, types.NewTx(&types.LegacyTx{To: &common.Address{addressByte}, Data: input})); call != nil {
 			outcome := New(book, 1, 0, &chainmodel.Model{}).Execute(sender, call)
-			hasEvents := !strings.HasPrefix(call.Signature, "registerPayments(")
-			require.Equal(t, outcome.Revert == nil && hasEvents, len(outcome.Logs) > 0)
+			takesList := strings.Contains(call.Signature, "[]") || strings.HasPrefix(call.Signature, "announcePayments(")
+			if outcome.Revert != nil || !takesList {
+				require.Equal(t, outcome.Revert == nil, len(outcome.Logs) > 0)
+			}
 		}
 	})
 }

@@ -35,12 +35,11 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 		return err
 	}
 	claimed := deposit{id: chainmodel.ComputeOutputID(outpoint), output: m.external.FindOutput(outpoint)}
-	answer, replacedID := m.queryOutput(claimed.output), m.findReplacedID(claimed.id)
-	isReplacement := replacedID != common.Hash{}
+	answer := m.queryOutput(claimed.output)
 	switch {
 	case answer.Status == chainmodel.StatusAbsent:
 		return errors.New("OutputNotFound")
-	case m.owners[claimed.id] != common.Address{} && !isReplacement:
+	case m.owners[claimed.id] != common.Address{}:
 		return errors.New("AlreadyCredited")
 	case keyVersion != 0:
 		return errors.New("UnknownKeyVersion")
@@ -48,34 +47,19 @@ func (m *Model) claimDeposit(sender, account common.Address, keyVersion uint64, 
 		return errors.New("ScriptMismatch")
 	case answer.Status != chainmodel.StatusUnspent:
 		return errors.New("OutputSpent")
-	case answer.Value < m.book.Parameters.MinDepositValue && !isReplacement:
+	case answer.Value < m.book.Parameters.MinDepositValue:
 		return errors.New("DepositTooSmall")
 	case !IsSpendable(answer):
 		return errors.New("InsufficientConfirmations")
 	}
 	setEntry(m, m.owners, claimed.id, account)
-	if paid, isRegistered := m.shares[claimed.id]; isRegistered {
-		setEntry(m, m.creditedIDs, paid, claimed.id)
-	}
-	if isReplacement {
-		setEntry(m, m.evicted, claimed.id, nil)
-		m.emitEvent(m.book.Lend, eventDepositReplaced, encodeAddress(account), claimed.id, replacedID, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
-		if replaced := m.payouts[replacedID]; replaced != nil {
-			return m.copyPayout(account, *replaced, claimed, answer.Value)
-		}
-		if index := slices.IndexFunc(m.positions[account].deposits, func(held deposit) bool { return held.id == replacedID }); index >= 0 {
-			m.evictDeposit(account, index)
-		}
-	}
 	if len(m.positions[account].deposits) == maxPositionDeposits && (sender != account || !m.evictSmallerDeposit(account, answer.Value)) {
 		return errors.New("PositionFull")
 	}
 	current := m.positions[account]
 	current.deposits = append(current.deposits, claimed)
 	setEntry(m, m.positions, account, current)
-	if !isReplacement {
-		m.emitEvent(m.book.Lend, eventDepositCredited, encodeAddress(account), claimed.id, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
-	}
+	m.emitEvent(m.book.Lend, eventDepositCredited, encodeAddress(account), claimed.id, outpoint.Txid, encodeUint(uint64(outpoint.Vout)), encodeUint(answer.Value))
 	return nil
 }
 

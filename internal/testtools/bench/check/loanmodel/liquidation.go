@@ -43,15 +43,11 @@ func (m *Model) seizeDeposit(liquidator common.Address, id common.Hash, maxRepay
 	collateral -= value
 	m.emitEvent(m.book.Lend, eventDepositSeized,
 		encodeAddress(account), id, encodeAddress(liquidator), encodeAmount(repayment), encodeUint(collateral), encodeAmount(debt))
-	if err := m.createPayout(orderedPayout{Payout: Payout{id, payeeScript, payeeValue, value - payeeValue}, output: deposits[index].output, isSeized: true, originalID: id}); err != nil {
+	if err := m.createPayout(Payout{id, payeeScript, payeeValue, value - payeeValue}, deposits[index].output); err != nil {
 		return err
 	}
 	m.reportBadDebt(account, collateral)
-	if err := m.transferToPool(liquidator, repayment); err != nil {
-		return err
-	}
-	m.payoutCount++
-	return nil
+	return m.transferToPool(liquidator, repayment)
 }
 
 func (m *Model) quoteSeizure(debt uint256.Int, value uint64) (repayment uint256.Int, payeeValue uint64) {

@@ -1,5 +1,5 @@
 // Package loanmodel predicts the outcome of each call to Dolmen Lend, its token and the benchmark's contracts:
-// success or revert, every log byte for byte, and the number of external queries.
+// success or revert, every log byte for byte except the error of a batch's item, and the number of external queries.
 //
 // It runs no EVM and uses no contract binding. It implements the functions that the benchmark calls,
 // and assumes that gas limits suffice.
@@ -32,11 +32,12 @@ type Model struct {
 	chainID  uint64
 	external *chainmodel.Model
 
-	now, pinMovedAt uint64
-	price           uint256.Int
-	priceUpdatedAt  uint64
-	payoutCount     uint64
-	balances        map[common.Address]uint256.Int
+	height, now, pinMovedAt uint64
+	price                   uint256.Int
+	priceUpdatedAt          uint64
+	feeRate                 uint64
+	payoutIDs               []common.Hash
+	balances                map[common.Address]uint256.Int
 	// allowances has those for the lending contract, the only spender.
 	allowances map[common.Address]uint256.Int
 	positions  map[common.Address]position
@@ -46,9 +47,6 @@ type Model struct {
 	evicted    map[common.Hash]*chainmodel.Output
 	payouts    map[common.Hash]*orderedPayout
 	watchlists map[common.Address][]*chainmodel.Output
-	// shares has the outputs of registered payments, and creditedIDs the output that has the credit of each share.
-	shares      map[common.Hash]share
-	creditedIDs map[share]common.Hash
 
 	// stallEndedAt is the last move of a stale pin other than the genesis pin. caughtUpAt is the first move from then on
 	// after which the last minConfirmations headers are all at most pinDelaySeconds older, and 0 before it.
@@ -64,16 +62,14 @@ type Model struct {
 func New(book *record.LoanBook, chainID, genesisTime uint64, external *chainmodel.Model) *Model {
 	m := &Model{
 		book: book, chainID: chainID, external: external,
-		pinMovedAt: genesisTime, price: *uint256.MustFromBig(book.Price), priceUpdatedAt: genesisTime,
-		balances:    map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
-		allowances:  make(map[common.Address]uint256.Int),
-		positions:   make(map[common.Address]position),
-		owners:      make(map[common.Hash]common.Address),
-		evicted:     make(map[common.Hash]*chainmodel.Output),
-		payouts:     make(map[common.Hash]*orderedPayout),
-		shares:      make(map[common.Hash]share),
-		creditedIDs: make(map[share]common.Hash),
-		watchlists:  make(map[common.Address][]*chainmodel.Output),
+		pinMovedAt: genesisTime, price: *uint256.MustFromBig(book.Price), priceUpdatedAt: genesisTime, feeRate: initialFeeRate,
+		balances:   map[common.Address]uint256.Int{book.Lend: *uint256.MustFromBig(book.PoolBalance)},
+		allowances: make(map[common.Address]uint256.Int),
+		positions:  make(map[common.Address]position),
+		owners:     make(map[common.Hash]common.Address),
+		evicted:    make(map[common.Hash]*chainmodel.Output),
+		payouts:    make(map[common.Hash]*orderedPayout),
+		watchlists: make(map[common.Address][]*chainmodel.Output),
 	}
 	for _, account := range book.Accounts {
 		m.balances[account.Address] = *uint256.NewInt(account.TokenBalance)
@@ -101,9 +97,9 @@ func (m *Model) GetOwner(id common.Hash) (account common.Address, isCredited boo
 	return m.owners[id], m.owners[id] != common.Address{}
 }
 
-// StartBlock sets the time of the following calls.
-func (m *Model) StartBlock(timestamp uint64, hasPinMoved bool) {
-	m.now = timestamp
+// StartBlock sets the height and the time of the following calls.
+func (m *Model) StartBlock(height, timestamp uint64, hasPinMoved bool) {
+	m.height, m.now = height, timestamp
 	if !hasPinMoved {
 		return
 	}
@@ -130,13 +126,21 @@ func (m *Model) Execute(sender common.Address, call *Call) Outcome {
 	m.Prefetch(call)
 	call.preparation.Wait()
 	m.outcome, m.undoLog = Outcome{}, m.undoLog[:0]
-	if err := call.execute(m, sender); err != nil {
-		for _, undo := range slices.Backward(m.undoLog) {
+	m.outcome.Revert = m.runAtomically(sender, call)
+	return m.outcome
+}
+
+// runAtomically undoes the writes and the logs of call if it reverts.
+func (m *Model) runAtomically(sender common.Address, call *Call) error {
+	undoCount, logCount := len(m.undoLog), len(m.outcome.Logs)
+	err := call.execute(m, sender)
+	if err != nil {
+		for _, undo := range slices.Backward(m.undoLog[undoCount:]) {
 			undo()
 		}
-		m.outcome.Revert, m.outcome.Logs = err, nil
+		m.undoLog, m.outcome.Logs = m.undoLog[:undoCount], m.outcome.Logs[:logCount]
 	}
-	return m.outcome
+	return err
 }
 
 // setEntry is an assignment that a revert undoes. A missing key and a zero value are equivalent.

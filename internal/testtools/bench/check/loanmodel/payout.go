@@ -34,10 +34,10 @@ type Payout struct {
 // orderedPayout is a release or a seizure.
 type orderedPayout struct {
 	Payout
-	output   *chainmodel.Output
-	isSeized bool
-	// originalID is OutputID, unless this is a copy for another version of a payment.
-	originalID common.Hash
+	output               *chainmodel.Output
+	localHeight, feeRate uint64
+	// record is the zero value until an outcome is recorded.
+	record settlement
 }
 
 // ParsePayout returns false if log is another event. It ignores the log's address.
@@ -70,8 +70,6 @@ func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScri
 		return errors.New("UnexpectedDepositState")
 	case !IsSpendable(m.queryOutput(output)):
 		return errors.New("DepositNotSpendable")
-	case m.findReplacedID(id) != common.Hash{}:
-		return errors.New("ClaimRequired")
 	default:
 		setEntry(m, m.evicted, id, nil)
 	}
@@ -83,61 +81,51 @@ func (m *Model) releaseDeposit(account common.Address, id common.Hash, payeeScri
 		return errors.New("DebtLimitExceeded")
 	}
 	m.emitEvent(m.book.Lend, eventDepositReleased, encodeAddress(account), id, encodeUint(collateral), encodeAmount(debt))
-	if err := m.createPayout(orderedPayout{Payout: Payout{id, payeeScript, m.external.GetAnswer(output).Value, 0}, output: output, originalID: id}); err != nil {
-		return err
-	}
-	m.payoutCount++
-	return nil
+	return m.createPayout(Payout{id, payeeScript, m.external.GetAnswer(output).Value, 0}, output)
 }
 
-// createPayout leaves payoutCount to the caller, because a revert does not undo it.
-func (m *Model) createPayout(payout orderedPayout) error {
+func (m *Model) createPayout(payout Payout, output *chainmodel.Output) error {
 	const scriptOffset = 4 * wordBytes
 	if !slices.Contains(payeeScriptClasses, txscript.GetScriptClass(payout.PayeeScript)) {
 		return errors.New("InvalidPayeeScript")
 	}
-	m.queryOutput(payout.output) // The payout records the block that contains the output.
-	setEntry(m, m.payouts, payout.OutputID, &payout)
-	words := []common.Hash{
-		payout.OutputID, encodeUint(m.payoutCount), encodeUint(scriptOffset), encodeUint(payout.PayeeValue), encodeUint(payout.SurplusValue),
-		encodeUint(uint64(len(payout.PayeeScript))),
-	}
-	for chunk := range slices.Chunk(payout.PayeeScript, wordBytes) {
-		words = append(words, common.Hash(common.RightPadBytes(chunk, wordBytes)))
-	}
-	m.emitEvent(m.book.Lend, eventPayoutCreated, words...)
+	m.queryOutput(output) // The payout records the block that contains the output.
+	setEntry(m, m.payouts, payout.OutputID, &orderedPayout{Payout: payout, output: output, localHeight: m.height, feeRate: m.feeRate})
+	index := len(m.payoutIDs)
+	m.payoutIDs, m.undoLog = append(m.payoutIDs, payout.OutputID), append(m.undoLog, func() { m.payoutIDs = m.payoutIDs[:index] })
+	words := []common.Hash{payout.OutputID, encodeUint(uint64(index)), encodeUint(scriptOffset), encodeUint(payout.PayeeValue), encodeUint(payout.SurplusValue)}
+	m.emitEvent(m.book.Lend, eventPayoutCreated, append(words, encodeBytes(payout.PayeeScript)...)...)
 	return nil
 }
 
-func decodeRefreshPayout(arguments *decoder) *Call {
-	id := arguments.readWord()
-	return &Call{execute: func(m *Model, _ common.Address) error {
-		if m.payouts[id] == nil {
-			return errors.New("UnknownPayout")
+// listPayoutIDs returns up to maxCount from startIndex on.
+func (m *Model) listPayoutIDs(startIndex, maxCount uint64) []common.Hash {
+	ids := m.payoutIDs[min(startIndex, uint64(len(m.payoutIDs))):]
+	return ids[:min(maxCount, uint64(len(ids)))]
+}
+
+// countPayoutQueries counts those of the deposit's view and of the status.
+func (m *Model) countPayoutQueries(ids ...common.Hash) uint64 {
+	m.outcome = Outcome{}
+	for _, id := range ids {
+		if payout := m.payouts[id]; payout != nil {
+			m.queryOutput(payout.output)
+			m.findSettlement(payout)
 		}
-		answer := m.queryOutput(m.payouts[id].output)
-		if answer.Status == chainmodel.StatusAbsent {
-			return errors.New("OutputNotObservable")
-		}
-		m.emitEvent(m.book.Lend, eventPayoutRefreshed, id, m.external.GetPinnedHash(answer.Height))
-		return nil
-	}}
+	}
+	return m.outcome.QueryCount
 }
 
 // CountViewQueries returns the queries of a call of Dolmen Lend's listPayouts, getPayout, getDeposit or getPosition with
 // input, and 0 for any other input.
 func (m *Model) CountViewQueries(input []byte) uint64 {
-	const (
-		queriesPerPayout  = 2 // for the deposit and for the status
-		queriesPerDeposit = 2 // for the collateral and for the deposit
-	)
+	const queriesPerDeposit = 2 // for the collateral and for the deposit
 	arguments := decoder{data: input[min(selectorBytes, len(input)):]}
 	switch {
 	case bytes.HasPrefix(input, listPayoutsSelector):
-		startIndex, maxCount := arguments.readUint(64), arguments.readUint(64)
-		return queriesPerPayout * min(maxCount, m.payoutCount-min(m.payoutCount, startIndex))
-	case bytes.HasPrefix(input, getPayoutSelector) && m.payouts[arguments.readWord()] != nil:
-		return queriesPerPayout
+		return m.countPayoutQueries(m.listPayoutIDs(arguments.readCount(), arguments.readCount())...)
+	case bytes.HasPrefix(input, getPayoutSelector):
+		return m.countPayoutQueries(arguments.readWord())
 	case bytes.HasPrefix(input, getDepositSelector) && m.owners[arguments.readWord()] != common.Address{}:
 		return 1
 	case bytes.HasPrefix(input, getPositionSelector):
