@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/devnet"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
+	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -44,7 +45,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&config.UnspentOutputCount, "outputs", config.UnspentOutputCount, "unspent outputs in the external history of a new devnet")
 	flags.Uint64Var(&config.SimulatorSeed, "seed", config.SimulatorSeed, "seed of the simulator")
 	flags.StringVar(&config.FirstRPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of the first validator's RPC; empty selects a free port")
-	flags.BoolVar(&config.RunsCustodian, "custodian", false, "also run the custodian, which claims deposits and pays releases")
+	flags.BoolVar(&config.RunsCustodian, "custodian", false, "also run the custodian, which claims deposits and pays releases; a new devnet gets 2 of 3 signers")
 	flags.StringSliceVar(&config.ExternalPeers, "external-peer", nil, "host:port of a regtest node, such as btcd, that replaces the simulator; repeatable")
 	command.MarkFlagsMutuallyExclusive("external-peer", "outputs")
 	command.MarkFlagsMutuallyExclusive("external-peer", "seed")
@@ -93,8 +94,14 @@ func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
 	if network.Custodian != nil {
 		fmt.Fprintf(table, "custodian\t-\t%d\n", network.Custodian.PID())
 	}
+	for index, signer := range network.Signers {
+		fmt.Fprintf(table, "signer-%d\t%s\t%d\n", index, network.SignerURLs[index], signer.PID())
+	}
 	if err := printExternalChain(table, network.Network); err != nil {
 		return err
+	}
+	if network.Custodian != nil {
+		fmt.Fprintf(table, "\nCustodian's fee wallet\t%s\n", lend.FormatScript(network.FeeWalletScript, network.Validators[0].Client.Verifier().ExternalParams()))
 	}
 	fmt.Fprint(table, "\nFunded account\tAddress\tPrivate key file\n")
 	for _, name := range devnet.AccountNames {
@@ -137,9 +144,7 @@ func reportExits(ctx context.Context, network *devnet.LendingNetwork, output io.
 	if network.Simulator != nil {
 		services = append(services, network.Simulator.Children()...)
 	}
-	if network.Custodian != nil {
-		services = append(services, network.Custodian)
-	}
+	services = append(services, network.ListServices()...)
 	validatorExits, serviceExits := watchExits(network.ListProcesses()), watchExits(services)
 	for runningCount := len(network.Validators); runningCount > 0; {
 		select {

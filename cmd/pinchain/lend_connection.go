@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -27,6 +29,11 @@ type lendConnection struct {
 
 // dialLendNode connects in the background, so that no node delays the use of another.
 func (f *trustFlags) dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
+	for index, url := range urls {
+		if slices.Contains(urls[:index], url) {
+			return nil, fmt.Errorf("--rpc names %s twice, so its answers would count as those of two nodes", url)
+		}
+	}
 	verifier, err := f.openVerifier(genesisPath, "")
 	if err != nil {
 		return nil, err

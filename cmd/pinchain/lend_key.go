@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/lend/custodian"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
 
 func newCreateKeyCommand() *cobra.Command {
@@ -32,18 +32,18 @@ func newCreateKeyCommand() *cobra.Command {
 func newSignPSBTCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "sign-psbt KEY_FILE",
-		Short: "Sign the base64 PSBT on standard input with a custodian key, as a --signer of the custodian",
+		Short: "Sign the base64 PSBT on standard input with a key of the deposits",
 		Args:  checkArguments,
 		RunE: func(command *cobra.Command, args []string) error {
 			key, err := loadCustodianKey(args[0])
 			if err != nil {
 				return err
 			}
-			packet, err := custodian.ReadPSBT(command.InOrStdin())
+			packet, err := keystore.ReadPSBT(command.InOrStdin())
 			if err != nil {
 				return err
 			}
-			if packet, err = custodian.NewKeySigner(key).SignPSBT(command.Context(), packet); err != nil {
+			if packet, err = keystore.NewMemoryStore(key).SignPSBT(command.Context(), packet); err != nil {
 				return err
 			}
 			text, err := packet.B64Encode()

@@ -196,7 +196,7 @@ func (s *lendSession) printPayout(index uint64, payout *settlement.Payout) {
 	case status == lend.PayoutSpent:
 		s.printField("caution", "the spending transaction was not found, and may be a theft; give an --external-peer that has its block")
 	case status.HasOrphanedBlock():
-		s.printField("caution", "a reorg removed the output's block; it is unpaid only if `lend reconcile` says orphaned")
+		s.printField("caution", "the pin shows neither the output nor its payment; it is unpaid only if `lend reconcile` says orphaned")
 	}
 	s.printDeposit(payout.Deposit)
 	s.printField("payee", s.formatScript(payout.PayeeScript)+"  "+lend.FormatValue(payout.PayeeValue))

@@ -68,15 +68,17 @@ func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error 
 		return err
 	}
 	deposits, err := s.selectMigrations(ctx, args)
-	if err != nil {
+	schemes, schemesErr := s.client.ListDepositSchemes()
+	if err := errors.Join(err, schemesErr); err != nil {
 		return err
 	}
 	refusedCount := 0
 	for _, deposit := range deposits {
 		err := s.runTransaction(ctx, nil, func(ctx context.Context, _ []string) (*types.Receipt, error) {
-			return s.client.MigrateDeposit(ctx, deposit.OutputId, uint64(feeRate)*lend.MigrationVirtualBytes)
+			keys := schemes[min(int(deposit.KeyVersion), len(schemes)-1)].Keys
+			return s.client.MigrateDeposit(ctx, deposit.OutputId, keys.ComputeMigrationFee(uint64(feeRate)))
 		})
-		if lend.IsRevert(err, "DepositNotSpendable", "InvalidMigrationFee", "PositionLiquidatable", "UnexpectedDepositState") {
+		if lend.IsRevert(err, "AlreadyMigrated", "DepositNotSpendable", "InvalidMigrationFee", "PositionLiquidatable", "UnexpectedDepositState") {
 			s.printLine("Deposit %s is not migrated: %v.", lend.GetOutpoint(deposit), err)
 			refusedCount++
 		} else if err != nil {
@@ -127,20 +129,21 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	var views []*contracts.PayoutView
+	payoutCounts := make(map[uint8]int)
 	for _, payout := range payouts {
-		views = append(views, &payout.PayoutView)
+		if payout.GetStatus().IsUnpaid() {
+			payoutCounts[payout.Deposit.KeyVersion]++
+		}
 	}
-	// The search for spends may have outlasted the first snapshot.
-	payoutCounts, err := s.reader.NewSnapshot().CountUnpaidPayouts(ctx, views)
+	schemes, err := s.reader.ListDepositSchemes()
 	if err != nil {
 		return err
 	}
 	table := newTable(s.command)
 	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")
-	for index, publicKey := range s.reader.Deployment.CustodianKeys {
-		version := uint8(index)
-		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%x\n", version, isRetired[version], depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], []byte(publicKey))
+	for _, scheme := range schemes {
+		version := scheme.KeyVersion
+		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%s\n", version, isRetired[version], depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], scheme.Keys)
 	}
 	return table.Flush()
 }

@@ -16,7 +16,7 @@ import (
 // addSpendFlags adds the flags of a verb that tells payments from thefts.
 func (s *lendSession) addSpendFlags(verb *cobra.Command) *cobra.Command {
 	s.addExternalPeerFlag(verb.Flags())
-	verb.Flags().Uint64Var(&s.maxFee, "max-fee", lend.DefaultMaxFee, "highest fee of a correct payment, in satoshis")
+	verb.Flags().Uint64Var(&s.maxFee, "max-fee", lend.DefaultMaxFee, "highest fee of a correct payment from before contract version 4, in satoshis")
 	return verb
 }
 

@@ -32,7 +32,7 @@ func (s *lendSession) newUserVerbs() []*cobra.Command {
 		s.newTransactionVerb("audit ACCOUNT...", "Recheck several positions in one transaction", s.auditPositions),
 		s.newPayoutVerb("release OUTPUT EXTERNAL_ADDRESS", "Irrevocably order the payout of one of your deposits", s.requestRelease),
 		s.newTransactionVerb("reinstate OUTPUT", "Return an evicted deposit to its position", s.bindDeposit((*lend.Client).ReinstateDeposit)),
-		s.newTransactionVerb("refresh-payout OUTPUT", "Record the block to which a reorg moved a payout's output", s.bindDeposit((*lend.Client).RefreshPayout)),
+		s.newTransactionVerb("refresh-payout OUTPUT", "Record that a payout is paid or stolen, so that its status outlasts the spent window", s.bindDeposit((*lend.Client).RefreshPayout)),
 		s.newTransactionVerb("transfer AMOUNT ACCOUNT", "Send loan tokens", s.bindAmountAndAccount((*lend.Client).TransferTokens)),
 	}
 }

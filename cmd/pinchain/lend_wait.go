@@ -80,13 +80,8 @@ func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Add
 
 // isCreditProven reports whether verified receipts show that outpoint is credited to account.
 func (s *lendSession) isCreditProven(ctx context.Context, account common.Address, outpoint wire.OutPoint) bool {
-	reader := s.client.NewVerifiedReader()
-	deposit, err := reader.GetDeposit(ctx, outpoint)
-	if err != nil || deposit.Account != account {
-		return false
-	}
-	hasLostCredit, err := reader.HasLostCredit(ctx, deposit)
-	return err == nil && !hasLostCredit
+	deposit, err := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint)
+	return err == nil && deposit.Account == account
 }
 
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/powsim"
@@ -34,7 +35,7 @@ type LendingConfig struct {
 	// ValidatorCount and UnspentOutputCount apply only to a new devnet.
 	ValidatorCount     int
 	UnspentOutputCount int
-	// RunsCustodian starts `pinchain custodian` beside the validators.
+	// RunsCustodian starts `pinchain custodian` beside the validators. A new deployment then also gets signers.
 	RunsCustodian bool
 }
 
@@ -55,6 +56,11 @@ type LendingNetwork struct {
 	Keys map[string]*ecdsa.PrivateKey
 	// Custodian is nil unless LendingConfig.RunsCustodian is set.
 	Custodian *process.Child
+	// Signers serve at SignerURLs. Both are empty without a custodian, or if the deposits have a single key.
+	Signers    []*process.Child
+	SignerURLs []string
+	// FeeWalletScript is the output script that funds the custodian's children.
+	FeeWalletScript []byte
 }
 
 // StartLending resumes the devnet in directory, after creating whatever it still lacks.
@@ -69,6 +75,8 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 	if err != nil {
 		return nil, err
 	}
+	_, custodianPublicKey := btcec.PrivKeyFromBytes(crypto.FromECDSA(custodianKey))
+	n.FeeWalletScript = publisher.WalletScript(custodianPublicKey)
 	if !Exists(directory) {
 		if err := n.createDevnet(ctx, directory, config, custodianKey); err != nil {
 			return nil, err
@@ -77,7 +85,7 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 	if n.Network, err = Start(ctx, directory, config.StartConfig); err != nil {
 		return nil, err
 	}
-	if n.Deployment, err = n.loadOrDeployLend(ctx, custodianKey); err != nil {
+	if n.Deployment, err = n.loadOrDeployLend(ctx, custodianPublicKey, config.RunsCustodian); err != nil {
 		n.Stop()
 		return nil, fmt.Errorf("deploy Dolmen Lend: %w", err)
 	}
@@ -90,11 +98,17 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 	return n, nil
 }
 
-// Stop ends the custodian, then the network.
-func (n *LendingNetwork) Stop() {
-	if n.Custodian != nil {
-		process.Stop(n.Custodian)
+// ListServices returns the running custodian and signers.
+func (n *LendingNetwork) ListServices() []*process.Child {
+	if n.Custodian == nil {
+		return n.Signers
 	}
+	return append([]*process.Child{n.Custodian}, n.Signers...)
+}
+
+// Stop ends the services, then the network.
+func (n *LendingNetwork) Stop() {
+	process.Stop(n.ListServices()...)
 	n.Network.Stop()
 }
 
@@ -119,7 +133,7 @@ func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Dire
 }
 
 func (n *LendingNetwork) startCustodian(executable string) (err error) {
-	if err := os.MkdirAll(n.Directory.CustodianDirectory(), 0o700); err != nil {
+	if err := errors.Join(n.startSigners(executable), os.MkdirAll(n.Directory.CustodianDirectory(), 0o700)); err != nil {
 		return err
 	}
 	n.Custodian, err = process.Start(process.Spec{
@@ -129,13 +143,17 @@ func (n *LendingNetwork) startCustodian(executable string) (err error) {
 	return err
 }
 
-func (n *LendingNetwork) loadOrDeployLend(ctx context.Context, custodianKey *ecdsa.PrivateKey) (lend.Deployment, error) {
+func (n *LendingNetwork) loadOrDeployLend(ctx context.Context, custodianKey *btcec.PublicKey, hasSigners bool) (lend.Deployment, error) {
 	deployment, err := lend.LoadDeployment(n.Directory.LendPath())
 	if !errors.Is(err, os.ErrNotExist) {
 		return deployment, err
 	}
-	_, custodianPublicKey := btcec.PrivKeyFromBytes(crypto.FromECDSA(custodianKey))
-	parameters := lend.DefaultParameters(custodianPublicKey)
+	parameters := lend.DefaultParameters(custodianKey)
+	if hasSigners {
+		if parameters.Keys, err = createKeySet(n.Directory); err != nil {
+			return deployment, err
+		}
+	}
 	parameters.Risk.MaxPriceAge = math.MaxUint32 // A devnet has no price feed.
 	if deployment, err = lend.Deploy(ctx, n.Validators[0].Client, n.Keys[layout.OperatorAccount], parameters); err != nil {
 		return deployment, err
@@ -149,6 +167,10 @@ func loadOrGenerateKey(directory layout.Directory, path string) (*ecdsa.PrivateK
 	if !errors.Is(err, os.ErrNotExist) || Exists(directory) {
 		return key, err
 	}
+	return createKeyFile(path)
+}
+
+func createKeyFile(path string) (*ecdsa.PrivateKey, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}

@@ -3,20 +3,14 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
-	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 )
@@ -51,26 +45,7 @@ func (c *Client) Address() common.Address {
 
 // ClaimDeposit credits outpoint, which pays the deposit address of account for keyVersion.
 func (c *Client) ClaimDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendClaim(ctx, outpoint, packClaimDeposit(account, keyVersion, outpoint))
-}
-
-// ClaimWithoutSearch is ClaimDeposit, except that it returns SearchRequired. The caller then uses AdvanceSearch.
-func (c *Client) ClaimWithoutSearch(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendToLend(ctx, packClaimDeposit(account, keyVersion, outpoint))
-}
-
-func packClaimDeposit(account common.Address, keyVersion uint8, outpoint wire.OutPoint) []byte {
-	return lendBinding.PackClaimDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
-}
-
-// CheckClaimsResumed returns the EnforcedPause or StalePin with which the node would refuse every claim. It sends no transaction.
-func (c *Client) CheckClaimsResumed(ctx context.Context) error {
-	// Both checks precede the lookup of the output.
-	_, err := c.node.CallContract(ctx, ethereum.CallMsg{To: &c.Deployment.Lend, Data: lendBinding.PackClaimDeposit(c.Address(), 0, common.Hash{}, 0)}, nil)
-	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePin") {
-		return err
-	}
-	return nil
+	return c.sendToLend(ctx, lendBinding.PackClaimDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index))
 }
 
 // ReinstateDeposit returns an evicted deposit to its position.
@@ -123,7 +98,7 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 // ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
 // small for a claim. The contract refuses a larger one as an UnknownDeposit.
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
-	receipt, err := c.sendClaim(ctx, outpoint, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
+	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
 		return nil, fmt.Errorf("%w, and a contract below version %d cannot release an output below min-deposit: for that, run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
 	}
@@ -140,44 +115,14 @@ func (c *Client) Liquidate(ctx context.Context, id bitcoin.OutputID, maxRepaymen
 	return c.sendWithAllowance(ctx, maxRepayment, lendBinding.PackLiquidate(id, maxRepayment, payeeScript))
 }
 
-// GetPaymentVersion returns the values that determine the txid of payment, which has an input and an output.
-func GetPaymentVersion(payment *wire.MsgTx) contracts.PaymentVersion {
-	version := contracts.PaymentVersion{OutputId: bitcoin.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
-	if len(payment.TxOut) > 1 {
-		version.SecondOutputValue = uint64(payment.TxOut[1].Value)
-	}
-	return version
-}
-
-// RegisterPayments tells the contract the txids of payments of releases and seizures, so that it credits only one version
-// of each. It returns false and no error if a verified receipt shows a contract below PaymentRegistrationVersion.
-func (c *Client) RegisterPayments(ctx context.Context, versions ...contracts.PaymentVersion) (isRegistered bool, _ error) {
-	_, err := c.sendToLend(ctx, lendBinding.PackRegisterPayments(versions))
-	if IsRevert(err, "") {
-		if canRegister, probeErr := c.canRegisterPayments(ctx); !canRegister && probeErr == nil {
-			return false, nil
-		}
-	}
-	return err == nil, err
-}
-
-// canRegisterPayments reports whether a verified receipt shows the code of PaymentRegistrationVersion or later.
-func (c *Client) canRegisterPayments(ctx context.Context) (bool, error) {
-	// An empty list writes nothing, so this static call fails only if the function is missing.
-	_, _, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackRegisterPayments(nil))
-	if IsVerifiedRevert(err, "") {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// RefreshPayout records the external block that contains a payout's output after a reorg.
+// RefreshPayout records that a payout is paid or stolen. For one from before contract version 4, it records the
+// external block that contains its output.
 func (c *Client) RefreshPayout(ctx context.Context, id bitcoin.OutputID) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRefreshPayout(id))
 }
 
-// ProvePayout is RefreshPayout for an output that has left the spent window. The transaction at
-// transactionIndex of block, which the pinned chain has at height, created it.
+// ProvePayout is RefreshPayout after the spent window. The transaction at transactionIndex of block, which the pinned
+// chain has at height, is the payment, or created the output of a payout from before contract version 4.
 func (c *Client) ProvePayout(ctx context.Context, id bitcoin.OutputID, height bitcoin.Height, block *btcutil.Block, transactionIndex uint32) (*types.Receipt, error) {
 	var branch [][32]byte
 	for _, sibling := range merkle.BuildBranch(block.Transactions(), transactionIndex) {

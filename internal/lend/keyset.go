@@ -38,6 +38,9 @@ func (s KeySet) IsSingleKey() bool {
 // HasKey reports whether key is one of q.Keys.
 func (q Quorum) HasKey(key *btcec.PublicKey) bool { return slices.ContainsFunc(q.Keys, key.IsEqual) }
 
+// HasKey reports whether key is in a quorum of s.
+func (s KeySet) HasKey(key *btcec.PublicKey) bool { return s.Signers.HasKey(key) || s.Cold.HasKey(key) }
+
 // Validate checks the thresholds, the key counts, and that no key appears twice.
 func (s KeySet) Validate() error {
 	if s.IsSingleKey() {

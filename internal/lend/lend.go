@@ -60,9 +60,9 @@ const (
 	PayoutPaid
 	PayoutUnpayable
 	PayoutUnproven
-	// The contract reports PayoutPaid for every spend. Package settlement replaces that with PayoutStolen if
-	// CheckSpend refuses the transaction, and with PayoutSpent if it cannot find it.
 	PayoutStolen
+	// PayoutSpent is no status of the contract, which reports PayoutPaid for every spend of a payout from before its
+	// version 4. Package settlement reports it if it cannot find that spend.
 	PayoutSpent
 )
 
@@ -70,8 +70,8 @@ func (s PayoutStatus) String() string {
 	return formatEnum(uint8(s), "pending", "payable", "paid", "unpayable", "unproven", "STOLEN", "spent")
 }
 
-// HasOrphanedBlock reports whether a reorg removed the block in which the contract last saw the output. Below
-// version 3, the contract reports PayoutUnpayable in place of PayoutUnproven.
+// HasOrphanedBlock reports whether the pin shows neither the output nor an outcome, normally because a reorg removed
+// the block in which the contract last saw one.
 func (s PayoutStatus) HasOrphanedBlock() bool { return s == PayoutUnpayable || s == PayoutUnproven }
 
 func formatEnum(value uint8, names ...string) string {

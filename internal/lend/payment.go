@@ -1,75 +1,167 @@
 package lend
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"math/big"
 	"slices"
 
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
 const (
-	// PaymentVirtualBytes bounds the virtual size of a payment with two outputs. Fees are computed for it.
-	PaymentVirtualBytes = 175
-	// MigrationVirtualBytes is that bound for a migration.
-	MigrationVirtualBytes = 132
 	// MinOutputValue is the highest relay dust threshold of any address type.
 	MinOutputValue = 546
-	// minReleaseValue is the contract's MIN_RELEASE_VALUE.
-	minReleaseValue = MinOutputValue + PaymentVirtualBytes
+	// AnchorValue is the relay dust threshold of the pay-to-anchor output, which is the last output of each payment.
+	AnchorValue = 240
 	// OverdueBlocks is the number of external blocks after the first anchor of its block at which an
-	// unpaid payout is overdue. A payment normally follows within 11, and its fourth fee within 28.
+	// unpaid payout is overdue. A payment normally follows within 11, and its third child within 28.
 	OverdueBlocks = 30
+	// ReplaceableSequence signals BIP 125 replaceability.
+	ReplaceableSequence = wire.MaxTxInSequenceNum - 2
 
-	paymentVersion = 2
-	// replaceableSequence signals BIP 125 replaceability.
-	replaceableSequence = wire.MaxTxInSequenceNum - 2
+	// minReleaseValue is the contract's MIN_RELEASE_VALUE.
+	minReleaseValue = 1000
+	// migrationBaseBytes is the size of a migration without its witness.
+	migrationBaseBytes = 107
+	// maxSignatureBytes includes the hash type and the length prefix.
+	maxSignatureBytes = 73
 )
 
-// BuildPayment returns the unsigned transaction that spends a deposit. The contract computes the
-// txid of a migration for this form.
-func BuildPayment(deposit wire.OutPoint, outputs ...*wire.TxOut) *wire.MsgTx {
-	return &wire.MsgTx{Version: paymentVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: deposit, Sequence: replaceableSequence}}, TxOut: outputs}
+// Payment is the only transaction that pays a payout, as the contract announces it.
+type Payment struct {
+	// Index is that of the payout in the contract's list, and LocalHeight the block that created it.
+	Index, LocalHeight uint64
+	// Account, KeyVersion and Value describe the deposit, which is the only input of Transaction.
+	Account     common.Address
+	KeyVersion  uint8
+	Value       uint64
+	Transaction *wire.MsgTx
+	// Announcement is the local transaction whose receipt states all of this.
+	Announcement common.Hash
+}
+
+// GetOutpoint returns the deposit that p spends.
+func (p Payment) GetOutpoint() wire.OutPoint { return p.Transaction.TxIn[0].PreviousOutPoint }
+
+// NewSpend returns p in the form that keys sign. schemes is indexed by key version.
+func (p Payment) NewSpend(schemes []DepositScheme) (Spend, error) {
+	if int(p.KeyVersion) >= len(schemes) {
+		return Spend{}, fmt.Errorf("output %s has key version %d, which the deployment record lacks", p.GetOutpoint(), p.KeyVersion)
+	}
+	return Spend{schemes[p.KeyVersion], p.Account, p.Value, p.Transaction}, nil
+}
+
+// ComputeFee returns the part of the deposit that no output of p receives.
+func (p Payment) ComputeFee() int64 {
+	fee := int64(p.Value)
+	for _, output := range p.Transaction.TxOut {
+		fee -= output.Value
+	}
+	return fee
+}
+
+// AnnouncePayments has the contract emit the payments of one page of payouts from startIndex on. It returns them and their
+// verified receipt. A payout from before contract version 4 has no payment, unless it was reissued.
+func (c *Client) AnnouncePayments(ctx context.Context, startIndex uint64) ([]Payment, *types.Receipt, error) {
+	receipt, err := c.sendToLend(ctx, lendBinding.PackAnnouncePayments(new(big.Int).SetUint64(startIndex), big.NewInt(PayoutPageLength)))
+	if err != nil {
+		return nil, nil, err
+	}
+	payments, err := c.Deployment.ListAnnouncedPayments(receipt)
+	return payments, receipt, err
+}
+
+// ListAnnouncedPayments returns the payments that the contract of d announces in receipt, in the order of their indexes.
+func (d Deployment) ListAnnouncedPayments(receipt *types.Receipt) (payments []Payment, _ error) {
+	for _, log := range receipt.Logs {
+		event, err := lendBinding.UnpackPaymentAnnouncedEvent(log)
+		if log.Address != d.Lend || err != nil {
+			continue
+		}
+		transaction, err := decodePayment(event.Transaction, event.OutputId)
+		if err != nil {
+			return nil, err
+		}
+		payments = append(payments, Payment{event.Index.Uint64(), event.LocalHeight, event.Account, event.KeyVersion, event.Value, transaction, receipt.TxHash})
+	}
+	return payments, nil
+}
+
+// decodePayment requires the form of a payment of the deposit with id.
+func decodePayment(encoding []byte, id bitcoin.OutputID) (*wire.MsgTx, error) {
+	const maxPaymentBytes = 200
+	transaction := new(wire.MsgTx)
+	// Decoding allocates by the counts in the encoding, so its length and its input count are checked first.
+	if len(encoding) > maxPaymentBytes || len(encoding) < 47 || encoding[4] != 1 || encoding[41] != 0 || encoding[46] > 3 ||
+		transaction.DeserializeNoWitness(bytes.NewReader(encoding)) != nil || bitcoin.NewOutputID(transaction.TxIn[0].PreviousOutPoint) != id ||
+		len(transaction.TxOut) < 2 || !txscript.IsPayToAnchorScript(transaction.TxOut[len(transaction.TxOut)-1].PkScript) {
+		return nil, fmt.Errorf("transaction %.200x is no payment of output ID %x", encoding, id)
+	}
+	return transaction.Copy(), nil
+}
+
+// GetPaymentTransaction returns the unsigned payment of the payout of id, or nil if the payout precedes contract version 4.
+func (r *Reader) GetPaymentTransaction(ctx context.Context, id bitcoin.OutputID) (*wire.MsgTx, error) {
+	view, err := readAddedView(ctx, r, lendBinding.PackGetPayment(id), lendBinding.UnpackGetPayment, contracts.PaymentView{})
+	if err != nil || view.Txid == [32]byte{} {
+		return nil, err
+	}
+	return decodePayment(view.Transaction, id)
 }
 
 // GetSuccessor returns the output that the payout of a migrated deposit creates.
-func GetSuccessor(migration contracts.PayoutView) wire.OutPoint {
-	output := wire.NewTxOut(int64(migration.PayeeValue), migration.PayeeScript)
-	return wire.OutPoint{Hash: BuildPayment(GetOutpoint(migration.Deposit), output).TxHash()}
+func (r *Reader) GetSuccessor(ctx context.Context, migration contracts.PayoutView) (wire.OutPoint, error) {
+	transaction, err := r.GetPaymentTransaction(ctx, migration.Deposit.OutputId)
+	if transaction == nil {
+		transaction = BuildPayment(GetOutpoint(migration.Deposit), wire.NewTxOut(int64(migration.PayeeValue), migration.PayeeScript))
+	}
+	return wire.OutPoint{Hash: transaction.TxHash()}, err
 }
 
-// FindPinnedPayment returns the transaction of BuildPayment's form that pays payout and has an output at the pin, or nil.
-// The fee determines the txid, so it tries each fee that CheckSpend accepts, lowest first.
-func (r *Reader) FindPinnedPayment(ctx context.Context, payout contracts.PayoutView, maxFee uint64) (*wire.MsgTx, error) {
-	lastDeduction := int64(min(maxFee, payout.Deposit.Value))
-	for deduction := int64(0); deduction <= lastDeduction; {
-		var payments []*wire.MsgTx
-		var outpoints []wire.OutPoint
-		for ; deduction <= lastDeduction && len(payments) < outputBatchLength-1; deduction++ {
-			for _, payment := range listCandidatePayments(payout, deduction, maxFee) {
-				payments, outpoints = append(payments, payment), append(outpoints, wire.OutPoint{Hash: payment.TxHash()})
-			}
-		}
-		pinned, err := r.filterPinnedOutputs(ctx, outpoints)
-		if err != nil {
-			return nil, err
-		} else if len(pinned) > 0 {
-			return payments[slices.Index(outpoints, pinned[0])], nil
-		}
+// ComputeMigrationFee returns what a deposit of s pays for its migration at feeRate satoshis per virtual byte, with AnchorValue.
+func (s KeySet) ComputeMigrationFee(feeRate uint64) uint64 {
+	// The marker and flag, the item count, and the script with a length prefix of up to 3 bytes.
+	witnessBytes := 2 + 1 + 3 + len(DepositScheme{Keys: s}.BuildWitnessScript(common.Address{})) + maxSignatureBytes*s.Signers.Threshold
+	if !s.IsSingleKey() {
+		witnessBytes += 1 + 1 + common.HashLength // The dummy element and the commitment.
 	}
-	return nil, nil
+	return AnchorValue + feeRate*uint64(migrationBaseBytes+(witnessBytes+3)/4)
 }
 
-// listCandidatePayments returns the at most two valid payments of payout whose first output is deduction below its share.
-func listCandidatePayments(payout contracts.PayoutView, deduction int64, maxFee uint64) []*wire.MsgTx {
-	outpoint, order := GetOutpoint(payout.Deposit), NewPayoutOrder(payout)
-	payments := []*wire.MsgTx{BuildPayment(outpoint, wire.NewTxOut(int64(payout.PayeeValue)-deduction, payout.PayeeScript))}
-	if payout.SurplusValue >= MinOutputValue {
-		payments[0].AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
-		payments = append(payments, BuildPayment(outpoint, wire.NewTxOut(int64(payout.SurplusValue)-deduction, payout.SurplusScript)))
+// Outcome is the recorded result of a payout: PayoutPaid or PayoutStolen, in the external block with BlockHash.
+type Outcome struct {
+	Status    PayoutStatus
+	BlockHash common.Hash
+}
+
+// RecordOutcomes makes the outcomes that the pin shows for up to PayoutPageLength payouts outlast the spent window, and returns those.
+func (c *Client) RecordOutcomes(ctx context.Context, ids ...bitcoin.OutputID) (map[bitcoin.OutputID]Outcome, error) {
+	var arguments [][32]byte
+	for _, id := range ids {
+		arguments = append(arguments, id)
 	}
-	return slices.DeleteFunc(payments, func(payment *wire.MsgTx) bool {
-		return CheckSpend(payment, &order, payout.SurplusScript, maxFee) != nil
-	})
+	receipt, err := c.sendToLend(ctx, lendBinding.PackRecordPayouts(arguments))
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make(map[bitcoin.OutputID]Outcome)
+	for _, log := range receipt.Logs {
+		if event, err := lendBinding.UnpackPayoutSettledEvent(log); err == nil {
+			outcomes[event.OutputId] = Outcome{PayoutStatus(event.Status), event.ExternalBlockHash}
+		}
+	}
+	return outcomes, nil
+}
+
+// IsUnpaid reports whether a payout with status s is stolen, or may still need a payment.
+func (s PayoutStatus) IsUnpaid() bool {
+	return !slices.Contains([]PayoutStatus{PayoutPaid, PayoutSpent}, s)
 }

@@ -110,7 +110,7 @@ func (s Spend) Sign(key *btcec.PrivateKey) []byte {
 // AddSignature adds signature to signatures if it is a SIGHASH_ALL signature of s by key, which must be in a quorum.
 // Any other hash type would let a miner change the outputs.
 func (s Spend) AddSignature(signatures Signatures, key *btcec.PublicKey, signature []byte) error {
-	if !s.Scheme.Keys.Signers.HasKey(key) && !s.Scheme.Keys.Cold.HasKey(key) {
+	if !s.Scheme.Keys.HasKey(key) {
 		return fmt.Errorf("%w: public key %x is not in key version %d", ErrInvalidSignature, key.SerializeCompressed(), s.Scheme.KeyVersion)
 	}
 	encoding, signsAll := bytes.CutSuffix(signature, []byte{byte(txscript.SigHashAll)})

@@ -33,18 +33,20 @@ func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositSche
 	minRecordableValue := max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue))
 	isMatched := make(map[[32]byte]bool)
 	for _, payout := range liquidations {
-		if status := PayoutStatus(payout.Status); status.HasOrphanedBlock() {
-			// A paid copy has created the surplus instead, and is checked for its own key.
-			if effective, err := r.GetEffectivePayout(ctx, payout.Deposit.OutputId); err != nil {
-				return nil, err
-			} else if effective.Deposit.OutputId == payout.Deposit.OutputId || PayoutStatus(effective.Status) != PayoutPaid {
-				ids = append(ids, payout.Deposit.OutputId)
-			}
-			continue
-		} else if status != PayoutPaid {
+		if PayoutStatus(payout.Status) != PayoutPaid {
 			ids = append(ids, payout.Deposit.OutputId)
 			continue
 		} else if payout.SurplusValue < minRecordableValue {
+			continue
+		}
+		if payment, err := r.GetPaymentTransaction(ctx, payout.Deposit.OutputId); err != nil {
+			return nil, err
+		} else if payment != nil {
+			if isOwed, err := r.hasUncreditedOutput(ctx, payment, payout.SurplusScript, minRecordableValue); err != nil {
+				return nil, err
+			} else if isOwed {
+				ids = append(ids, payout.Deposit.OutputId)
+			}
 			continue
 		}
 		position, err := r.GetPosition(ctx, payout.Deposit.Account)
@@ -73,6 +75,23 @@ func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositSche
 	}
 	return ids, nil
 }
+
+// hasUncreditedOutput reports whether payment has an output to script of at least minValue that the contract has not recorded.
+func (r *Reader) hasUncreditedOutput(ctx context.Context, payment *wire.MsgTx, script []byte, minValue uint64) (bool, error) {
+	for vout, output := range payment.TxOut {
+		if !slices.Equal(output.PkScript, script) || uint64(output.Value) < minValue {
+			continue
+		}
+		if _, err := r.GetDeposit(ctx, wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)}); IsRevert(err, "UnknownDeposit") {
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// The txid of a payment from before contract version 4 is unknown, so the functions below recognize its surplus by value.
 
 // canBeSurplus reports whether deposit has the value of the surplus of payout, or is the only output of its payment, which pays the fee.
 func canBeSurplus(payout contracts.PayoutView, deposit contracts.DepositView) bool {

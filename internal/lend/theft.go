@@ -1,57 +1,71 @@
 package lend
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// DefaultMaxFee is the highest fee of a payment, in satoshis, unless the operator sets another.
-const DefaultMaxFee = 50_000
-
-// ErrStolen means that a deposit was spent by a transaction other than a payment of its payout.
+// ErrStolen means that a deposit was spent by a transaction other than the payment of its payout.
 var ErrStolen = errors.New("the deposit is stolen")
 
-// CheckSpend returns an error that wraps ErrStolen unless spend, which spends a deposit, pays what order owes.
-// order is nil if the deposit has no payout. The contract sees only that the output is spent, so every
-// report of a payment depends on this function.
-func CheckSpend(spend *wire.MsgTx, order *PayoutOrder, surplusScript []byte, maxFee uint64) error {
-	describeTheft := func(format string, args ...any) error {
-		return fmt.Errorf("%w: transaction %s %s", ErrStolen, spend.TxHash(), fmt.Sprintf(format, args...))
+// PayoutOrder holds the terms of a payout that decide whether a spend pays it.
+type PayoutOrder struct {
+	OutputID bitcoin.OutputID
+	Account  common.Address
+	// LocalHeight is the block that created the payout.
+	LocalHeight uint64
+	// Txid is that of the payment. It is zero for a payout from before contract version 4, and only then do the other terms matter.
+	Txid                       chainhash.Hash
+	PayeeScript, SurplusScript []byte
+	PayeeValue, SurplusValue   uint64
+	// MigrationFee is the exact fee of a migration, and 0 for any other payout.
+	MigrationFee uint64
+}
+
+// GetDepositValue returns the value of the output that o spends.
+func (o PayoutOrder) GetDepositValue() uint64 { return o.PayeeValue + o.SurplusValue + o.MigrationFee }
+
+// NewPayoutOrder returns the order that view describes, without its Txid.
+func NewPayoutOrder(view contracts.PayoutView) PayoutOrder {
+	return PayoutOrder{
+		OutputID: view.Deposit.OutputId, Account: view.Deposit.Account, LocalHeight: view.LocalHeight,
+		PayeeScript: view.PayeeScript, SurplusScript: view.SurplusScript, PayeeValue: view.PayeeValue, SurplusValue: view.SurplusValue,
+		MigrationFee: view.Deposit.Value - view.PayeeValue - view.SurplusValue,
 	}
+}
+
+// GetPayoutOrder is NewPayoutOrder with the Txid.
+func (r *Reader) GetPayoutOrder(ctx context.Context, view contracts.PayoutView) (*PayoutOrder, error) {
+	order := NewPayoutOrder(view)
+	payment, err := r.GetPaymentTransaction(ctx, order.OutputID)
+	if payment != nil {
+		order.Txid = payment.TxHash()
+	}
+	return &order, err
+}
+
+// CheckSpend returns an error that wraps ErrStolen unless spend, which spends a deposit, pays order. order is nil if the
+// deposit has no payout. maxFee applies only to an order without a Txid.
+func CheckSpend(spend *wire.MsgTx, order *PayoutOrder, maxFee uint64) error {
+	var cause error
 	switch {
 	case order == nil:
-		return describeTheft("spends it without a payout")
-	case len(spend.TxIn) != 1: // One output could count for several payouts.
-		return describeTheft("has %d inputs, expected 1", len(spend.TxIn))
-	case order.MigrationFee > 0:
-		migration := BuildPayment(spend.TxIn[0].PreviousOutPoint, wire.NewTxOut(int64(order.PayeeValue), order.PayeeScript))
-		if spend.TxHash() != migration.TxHash() {
-			return describeTheft("spends it, expected migration %s", migration.TxHash())
-		}
-		return nil
+		cause = errors.New("spends it without a payout")
+	case order.Txid == chainhash.Hash{}:
+		cause = checkEarlierPayment(spend, order, maxFee)
+	case spend.TxHash() != order.Txid:
+		cause = fmt.Errorf("spends it, expected payment %s", order.Txid)
 	}
-	owedByScript := map[string]uint64{string(order.PayeeScript): order.PayeeValue}
-	owedByScript[string(surplusScript)] += order.SurplusValue
-	fee := order.GetDepositValue()
-	for vout, output := range spend.TxOut {
-		owedValue := owedByScript[string(output.PkScript)]
-		if output.Value < MinOutputValue || uint64(output.Value) > owedValue {
-			return describeTheft("pays %d satoshis in output %d to script %x, which is owed %d", output.Value, vout, output.PkScript, owedValue)
-		}
-		owedByScript[string(output.PkScript)] -= uint64(output.Value)
-		fee -= uint64(output.Value)
-	}
-	// A share that the fee leaves below MinOutputValue gets no output, and adds to the fee.
-	feeLimit := maxFee
-	if order.SurplusValue < MinOutputValue {
-		feeLimit += order.SurplusValue
-	} else if len(spend.TxOut) == 1 {
-		feeLimit += min(order.PayeeValue, MinOutputValue-1)
-	}
-	if fee > feeLimit {
-		return describeTheft("pays a fee of %d satoshis, expected at most %d (see --max-fee)", fee, feeLimit)
+	if cause != nil {
+		return fmt.Errorf("%w: transaction %s %w", ErrStolen, spend.TxHash(), cause)
 	}
 	return nil
 }

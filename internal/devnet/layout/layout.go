@@ -2,8 +2,11 @@
 package layout
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -35,11 +38,42 @@ func (d Directory) LendPath() string { return d.joinPath(protocol.LendFileName) 
 // AccountKeyPath returns the path of the hex private key of the named account.
 func (d Directory) AccountKeyPath(name string) string { return d.joinPath("accounts", name+".key") }
 
-// CustodianKeyPath returns the path of the hex private key that controls Dolmen Lend's deposits.
+// CustodianKeyPath returns the path of the hex private key of the custodian. Without signers, it controls Dolmen Lend's deposits.
 func (d Directory) CustodianKeyPath() string { return d.joinPath("custodian.key") }
 
 // CustodianDirectory returns the directory of the custodian's state and log.
 func (d Directory) CustodianDirectory() string { return d.joinPath("custodian") }
+
+// SignerDirectory returns the directory of the key, the state and the log of the signer at index.
+func (d Directory) SignerDirectory(index int) string {
+	return d.joinPath(fmt.Sprintf("signer-%d", index))
+}
+
+// SignerKeyPath returns the path of the hex private key of the signer at index.
+func (d Directory) SignerKeyPath(index int) string {
+	return filepath.Join(d.SignerDirectory(index), "signer.key")
+}
+
+// ColdKeyPath returns the path of the hex cold key at index.
+func (d Directory) ColdKeyPath(index int) string {
+	return d.joinPath("cold-keys", fmt.Sprintf("%d.key", index))
+}
+
+func (d Directory) signerURLsPath() string { return d.joinPath("signer-urls.txt") }
+
+// WriteSignerURLs records the signers of the devnet's last start.
+func (d Directory) WriteSignerURLs(urls []string) error {
+	return configfile.Write(d.signerURLsPath(), []byte(strings.Join(urls, "\n")+"\n"), 0o644)
+}
+
+// ReadSignerURLs returns what WriteSignerURLs recorded, if anything.
+func (d Directory) ReadSignerURLs() ([]string, error) {
+	content, err := os.ReadFile(d.signerURLsPath())
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(content)), err
+}
 
 // RegisteredAccountsPath returns the path of the list of accounts whose deposits the custodian claims.
 func (d Directory) RegisteredAccountsPath() string { return d.joinPath("registered-accounts.txt") }

@@ -1,26 +1,24 @@
-// Package custodian is the service that holds the key of Dolmen Lend's deposits. It claims deposits
-// to registered accounts, audits positions, and pays releases, liquidations and migrations.
+// Package custodian is the service that coordinates Dolmen Lend's custody. It claims deposits to registered accounts, audits
+// positions, collects the signers' signatures of each payment, relays it, and records its outcome.
 //
 // Invariants:
-//   - It signs a payment only for a payout in a verified receipt whose block is superfinal by its own
-//     scan of the external chain. Every term of the payment comes from a verified receipt.
-//   - A payment spends exactly the deposit's output, so all attempts to pay one payout conflict.
-//   - After a reorg of a payment with a credited output, it signs only that payment for the payout.
-//   - Payouts are verified in index order with no gaps, and each stays open for as long as the
+//   - It holds no key of a quorum. It may hold the single key of an old key version, and then verifies as a signer does.
+//   - It requests signatures only for a payment in a verified receipt whose block is superfinal by its own scan of the
+//     external chain. A payout has one txid, so only a child can add to its fee.
+//   - It spends its fee wallet only on facts from its own scan and from verified receipts, and within a daily limit.
+//   - Payouts are announced in index order with no gaps, and each stays open for as long as the
 //     scanned chain has no spend of its output.
 //   - Every spend of a deposit that it knows is checked by lend.CheckSpend, with terms from a verified receipt.
-//   - The state file is a cache. If it is lost, all but the fee levels is recomputed from the external
+//   - The state file is a cache. If it is lost, all but the children is recomputed from the external
 //     chain and the nodes. Only Config.TrustedBlock and the hash logs, never a node's claim, replace pruned headers.
 package custodian
 
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"maps"
 	"math/big"
 	"net"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -31,15 +29,16 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/wallet"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/finality"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
+	"github.com/pinchain/pinchain/internal/lend/spending"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
@@ -52,10 +51,6 @@ const (
 	saveInterval = 30 * time.Second
 	// warningInterval is the least time between two warnings about one task.
 	warningInterval = time.Minute
-	// anchorIntervalBlocks is the number of old external blocks for which the state keeps one anchor.
-	anchorIntervalBlocks = 256
-	// hashLogPrefix starts the file name of each verify.HashLog.
-	hashLogPrefix = "hashes-"
 )
 
 // Node is the part of *client.Client that the custodian uses.
@@ -63,73 +58,59 @@ type Node interface {
 	lend.Node
 	verify.HeaderSource
 	BalanceAt(ctx context.Context, account common.Address, number *big.Int) (*big.Int, error)
-	GetReorgs(ctx context.Context, firstIndex, count uint64) ([]pinapi.Reorg, error)
 	Close()
 }
 
 // Config configures the custodian.
 type Config struct {
-	Network    *protocol.Network
-	Deployment lend.Deployment
-	// Key pays the gas of the custodian's transactions. If it is a custodian key, it also signs payments.
+	finality.Config
+	// Key pays the gas of the custodian's transactions, and controls the fee wallet. It may also be one of SingleKeys.
 	Key *btcec.PrivateKey
-	// Signers sign for further custodian keys.
-	Signers []Signer
-	// RPCURLs lists at least one node, and none twice. Dial connects to one of them.
-	RPCURLs []string
-	Dial    func(ctx context.Context, url string) (Node, error)
+	// SignerURLs lists the signers.
+	SignerURLs []string
+	// SingleKeys sign for key versions that are a single key.
+	SingleKeys []keystore.Store
+	// Dial connects to one of RPCURLs.
+	Dial func(ctx context.Context, url string) (Node, error)
 	// AllNodes is the group of RPCURLs, which checks the nonce and the base fee that one of them quotes.
 	AllNodes lend.Node
-	Chain    *chainreader.Reader
-	// TrustedBlock is that of verify.Verifier.
-	TrustedBlock protocol.Checkpoint
-	// TrustCheckpoint is client.Verifier.TrustCheckpoint of the verifier that all nodes share for sent transactions.
-	TrustCheckpoint func([]byte) error
 	// AccountsPath is the file of registered accounts. Empty registers none.
 	AccountsPath string
 	// AcknowledgedThefts lists the stolen outputs that are no longer reported as a problem.
 	AcknowledgedThefts []wire.OutPoint
-	// Directory holds the state file.
-	Directory string
-	Fees      FeePolicy
+	Fees               FeePolicy
 	// Monitoring serves /healthz and /metrics, unless it is nil.
 	Monitoring net.Listener
-	Logger     *slog.Logger
 }
 
 // custodian runs in one goroutine.
 type custodian struct {
 	Config
 	// schemes is indexed by key version.
-	schemes            []lend.DepositScheme
-	signerByKeyVersion map[uint8]Signer
-	state              *state
-	verifier           *verify.Verifier
-	registry           registry
-	verifiedReorgs     map[uint64]contracts.IExternalChainReorg
-	quoteChecker       lend.QuoteChecker
-	progressByURL      map[string]*nodeProgress
+	schemes    []lend.DepositScheme
+	singleKeys map[uint8]keystore.Store
+	state      *state
+	tracker    *finality.Tracker
+	// feeLedger holds the fees of the children.
+	feeLedger     *spending.Ledger
+	registry      registry
+	quoteChecker  lend.QuoteChecker
+	progressByURL map[string]*nodeProgress
 	// depositByOutpoint indexes state.Deposits.
 	depositByOutpoint map[wire.OutPoint]*deposit
-	// openPayouts holds the verified payouts that were open at the start of this round.
+	// openPayouts holds the announced payouts that were open at the start of this round.
 	openPayouts map[bitcoin.OutputID]*payout
-	// watchedOutputs holds the outputs of this round's open payouts, verified or not.
+	// watchedOutputs holds the outputs of this round's open payouts, announced or not.
 	watchedOutputs map[bitcoin.OutputID]bool
-	// searchedBlockCounts holds the progress of provePayout.
-	searchedBlockCounts map[bitcoin.OutputID]bitcoin.Height
-	// failedFetchHeights holds the scanned height at which no peer delivered the block with the payment of a payout.
-	failedFetchHeights map[bitcoin.OutputID]bitcoin.Height
 	// failedBackfillTip is the scanned tip at which no peer delivered the next block of the backfill.
 	failedBackfillTip *headertree.Node
 	// timeSlice is roundTimeSlice, except in tests that count the effects of whole rounds.
 	timeSlice time.Duration
 	// rebroadcastTip is the scanned tip of the last rebroadcast.
 	rebroadcastTip *headertree.Node
-	// formerHashLogs holds the logs in Directory that belong to none of RPCURLs.
-	formerHashLogs []verify.HashLog
-	// trustedCheckpoint is the last argument of TrustCheckpoint.
-	trustedCheckpoint []byte
-	// hasUnsavedFees means that a payment was sent since the last save.
+	// hasCurrentContract is set once a verified receipt has shown lend.ContractVersion.
+	hasCurrentContract bool
+	// hasUnsavedFees means that a child was sent since the last save.
 	hasUnsavedFees bool
 
 	roundCount   int
@@ -142,22 +123,16 @@ type custodian struct {
 // nodeProgress is kept for each of RPCURLs, so that no node can suppress what another reports.
 type nodeProgress struct {
 	turn
-	hashLog verify.HashLog
-	book    *lend.Book
-	sweep   *sweep
-	// affectedAccounts holds each account with an impaired deposit or an unrecorded change, and
-	// affectedPayouts each payout whose output one of the first reorgCount reorgs may have moved.
-	// A value is the pin at which the entry last needed no transaction.
-	affectedAccounts map[common.Address]common.Hash
-	affectedPayouts  map[bitcoin.OutputID]common.Hash
-	reorgCount       uint64
-	// listedHeights holds the getWatchHeight of each unverified payout in the last list.
+	book  *lend.Book
+	sweep *sweep
+	// affectedAccounts holds each account with an impaired deposit or an unrecorded change, and unrecordedPayouts each spent payout
+	// whose outcome the pin did not show. A value is the pin at which the entry last needed no transaction.
+	affectedAccounts  map[common.Address]common.Hash
+	unrecordedPayouts map[bitcoin.OutputID]common.Hash
+	// listedHeights holds the getWatchHeight of each unannounced payout in the last list.
 	listedHeights map[bitcoin.OutputID]bitcoin.Height
 	// waitHeights holds the external height since which each open payout waits.
 	waitHeights map[bitcoin.OutputID]bitcoin.Height
-
-	unprovenPayout failureMarker[int]
-	unprovenPage   failureMarker[protocol.Checkpoint]
 }
 
 // Run serves until ctx ends. It returns an error only for a bad Config or a local failure.
@@ -171,7 +146,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	c.Logger.Info("custodian started", "gas_account", crypto.PubkeyToAddress(c.Key.ToECDSA().PublicKey), "external_height", c.state.Cursor.Height)
+	c.Logger.Info("custodian started", "gas_account", crypto.PubkeyToAddress(c.Key.ToECDSA().PublicKey), "external_height", c.state.Cursor.Height,
+		"fee_wallet", lend.FormatScript(c.getWalletScript(), c.Network.ExternalParams))
 	if c.Monitoring != nil {
 		server := c.newMonitoringServer()
 		defer server.Close()
@@ -187,11 +163,11 @@ func Run(ctx context.Context, config Config) error {
 		case rejection := <-c.Chain.Rejections():
 			c.reportFailure(ctx, "relay a payment", fmt.Errorf("peer %s refused %s: %s", rejection.Peer, rejection.Txid, rejection.Reason))
 		case <-saves:
-			if err := c.state.save(c.Directory); err != nil {
+			if err := c.saveState(); err != nil {
 				return err
 			}
 		case <-ctx.Done():
-			return c.state.save(c.Directory)
+			return c.saveState()
 		}
 	}
 }
@@ -203,20 +179,18 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	c := &custodian{
 		timeSlice: roundTimeSlice,
 		Config:    config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
-		searchedBlockCounts: make(map[bitcoin.OutputID]bitcoin.Height), depositByOutpoint: make(map[wire.OutPoint]*deposit),
-		verifiedReorgs: make(map[uint64]contracts.IExternalChainReorg), failedFetchHeights: make(map[bitcoin.OutputID]bitcoin.Height),
-		status: status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+		depositByOutpoint: make(map[wire.OutPoint]*deposit),
+		status:            status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
-			hashLog: verify.HashLog(filepath.Join(c.Directory, fmt.Sprintf("%s%.16x", hashLogPrefix, crypto.Keccak256([]byte(url))))),
-			book:    lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), affectedPayouts: make(map[bitcoin.OutputID]common.Hash),
+			book: lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), unrecordedPayouts: make(map[bitcoin.OutputID]common.Hash),
 		}
 	}
 	if c.schemes, err = c.Deployment.ListDepositSchemes(c.Network.ChainID); err != nil {
 		return nil, err
 	}
-	if err := c.assignSigners(); err != nil {
+	if err := c.assignSingleKeys(); err != nil {
 		return nil, err
 	}
 	if c.state, err = loadState(config); err != nil {
@@ -225,38 +199,17 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	for _, d := range c.state.Deposits {
 		c.depositByOutpoint[d.Outpoint] = d
 	}
-	if c.verifier, err = verify.Resume(c.Network, &c.state.Anchors); err != nil {
+	if c.tracker, err = finality.NewTracker(config.Config, &c.state.Anchors); err != nil {
 		return nil, err
 	}
-	c.verifier.TrustedBlock = c.TrustedBlock
-	for _, progress := range c.progressByURL {
-		c.verifier.HashLogs = append(c.verifier.HashLogs, progress.hashLog)
-	}
-	if err := c.listFormerHashLogs(); err != nil {
+	if c.feeLedger, err = spending.OpenLedger(c.Directory, c.Fees.DailyLimit); err != nil {
 		return nil, err
 	}
-	if pages := c.state.RecordedPages; len(pages) > 0 && pages[0].Block.Height < c.TrustedBlock.Height {
-		c.state.RecordedPages = nil
+	if script := c.getWalletScript(); c.state.FeeWallet == nil || !c.state.FeeWallet.HasScript[string(script)] {
+		c.state.FeeWallet = wallet.New(c.Network.ExternalParams, script)
 	}
 	c.publishStatus()
 	return c, c.reloadAccounts()
-}
-
-// assignSigners requires each signer to have a key version. Key needs one only if there is no other signer.
-func (c *custodian) assignSigners() error {
-	c.signerByKeyVersion = make(map[uint8]Signer)
-	for index, signer := range append([]Signer{NewKeySigner(c.Key)}, c.Signers...) {
-		isAssigned := false
-		for _, scheme := range c.schemes {
-			if scheme.Keys.Signers.HasKey(signer.PublicKey) {
-				c.signerByKeyVersion[scheme.KeyVersion], isAssigned = signer, true
-			}
-		}
-		if !isAssigned && (index > 0 || len(c.Signers) == 0) {
-			return fmt.Errorf("public key %x is not among the deployment's custodian_keys", signer.PublicKey.SerializeCompressed())
-		}
-	}
-	return nil
 }
 
 // session is the connection of one round, and what the round has read.
@@ -265,15 +218,15 @@ type session struct {
 	url  string
 	node Node
 	lend *lend.Client
-	// pin is read before newPayouts, which follow the payouts that were verified before this round.
+	// pin is read before newPayouts, which start at firstNewIndex and follow the payouts that were announced before this round.
 	pin contracts.IExternalChainPin
 	// pinRequestTime precedes the node's answer with pin.
 	pinRequestTime time.Time
 	newPayouts     []contracts.PayoutView
+	firstNewIndex  int
 	tip            *headertree.Node
-	// failedSigningTimes holds the duration of the failed requests to the signer of each key version.
+	// failedSigningTimes holds the duration of the failed requests for the signatures of each key version.
 	failedSigningTimes map[uint8]time.Duration
-	verifiedStatuses   map[bitcoin.OutputID]verifiedStatus
 }
 
 // scanChain returns the scanned tip, or nil if the scan could not start.
@@ -320,7 +273,8 @@ func (c *custodian) logWarning(subject, message string, attributes ...any) {
 
 // ConnectBlock implements chainreader.Scanner.
 func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
-	c.verifier.ConnectBlock(height, block)
+	c.tracker.ConnectBlock(height, block)
+	c.state.FeeWallet.ConnectBlock(height, block)
 	for _, transaction := range block.Transactions() {
 		c.recordPayments(height, transaction)
 		c.restartPayouts(transaction)
@@ -331,8 +285,8 @@ func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 
 // DisconnectBlocks implements chainreader.Scanner.
 func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
-	c.verifier.DisconnectBlocks(forkHeight)
-	clear(c.searchedBlockCounts)
+	c.tracker.DisconnectBlocks(forkHeight)
+	c.state.FeeWallet.DisconnectBlocks(forkHeight)
 	c.state.truncateRescans(forkHeight)
 	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
 	c.state.BackfillHeight = min(c.state.BackfillHeight, forkHeight)
@@ -347,6 +301,7 @@ func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	for id, height := range c.state.PaymentHeights {
 		if height > forkHeight {
 			delete(c.state.PaymentHeights, id)
+			delete(c.state.RecordedOutcomes, id)
 			c.watchedOutputs[id] = true
 		}
 	}

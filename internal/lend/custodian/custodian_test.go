@@ -153,7 +153,7 @@ func TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt(t *testing.T) {
 				require.Empty(t, f.runRounds())
 				restartCustodian()
 				require.Empty(t, f.runRounds())
-				require.True(t, f.custodian.isPaid(f.custodian.state.Payouts[0]))
+				require.True(t, f.custodian.isSpent(f.custodian.state.Payouts[0]))
 				f.reorganizeChain(fork)
 			}
 		})

@@ -3,6 +3,7 @@ package custodian
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 )
@@ -37,10 +37,6 @@ type deposit struct {
 	Outpoint wire.OutPoint
 	Owner    owner
 	Height   bitcoin.Height
-	// Payment is the deposit's transaction while that may be an unregistered payment, and otherwise nil.
-	Payment *contracts.PaymentVersion
-	// IsRegistered is set once Payment is nil because its registration is complete.
-	IsRegistered bool
 
 	// refusingNodes holds the RPC URLs that reported a permanent refusal of the claim.
 	refusingNodes []string
@@ -97,7 +93,7 @@ func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.T
 		spentHeight := c.state.DepositOutputs[outpoint].SpentHeight
 		c.state.DepositOutputs[outpoint] = depositOutput{height, spentHeight}
 		if c.depositByOutpoint[outpoint] == nil {
-			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height, Payment: parsePayment(transaction.MsgTx())}
+			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height}
 			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
 		}
 	}
@@ -133,7 +129,8 @@ func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error
 	defer c.compactDeposits()
 	due, startTime := c.listDueDeposits(s), time.Now()
 	for _, d := range due {
-		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") {
+		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") ||
+			errors.Is(lastErr, lend.ErrContractOutdated) {
 			break
 		}
 		if d.attemptRounds == nil {
@@ -164,40 +161,32 @@ func (s session) isBlockPinned(ctx context.Context, height bitcoin.Height) bool 
 	return err == nil && pin.ReorgCount == s.pin.ReorgCount
 }
 
-func (s session) isBelowMinDeposit(ctx context.Context, outpoint wire.OutPoint) bool {
-	output, err := s.lend.GetOutput(ctx, outpoint)
-	if err != nil || output.Value == 0 { // An output that a reorg has removed has no value.
-		return false
+// checkContractVersion requires a verified receipt once. An older contract could credit two versions of one payment,
+// which only the custodian of its release prevents.
+func (c *custodian) checkContractVersion(ctx context.Context, s session) error {
+	if c.hasCurrentContract {
+		return nil
 	}
-	parameters, err := s.lend.GetParameters(ctx)
-	return err == nil && output.Value < parameters.MinDepositValue
+	for _, reader := range []*lend.Reader{s.lend.Reader, s.lend.NewVerifiedReader()} {
+		if err := reader.CheckProgramVersion(ctx); err != nil {
+			return err
+		}
+	}
+	c.hasCurrentContract = true
+	return nil
 }
 
 // claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
 // that of every node.
 func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
-	if d.Payment != nil {
-		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) || s.isPinOnAnotherBranch() {
-			return false, nil // Each attempt would cost transactions.
-		}
-		if err := s.lend.CheckClaimsResumed(ctx); err != nil {
-			return false, err
-		}
-		if err := c.registerBeforeClaim(ctx, s, d); err != nil {
-			return false, fmt.Errorf("register its payment: %w", err)
-		}
+	if err := c.checkContractVersion(ctx, s); err != nil {
+		return false, err
 	}
-	receipt, err := s.lend.ClaimWithoutSearch(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
+	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:
 		c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", receipt.TxHash)
 		return true, nil
-	case lend.IsRevert(err, "SearchRequired"):
-		// Only a payment can replace a credit, so any other small output is refused after its search too.
-		if d.Payment != nil || d.IsRegistered || !s.isBelowMinDeposit(ctx, d.Outpoint) {
-			_, err := s.lend.AdvanceSearch(ctx, bitcoin.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
-			return false, err
-		}
 	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):
 		// Its spend has left the spent window.
 	case lend.IsRevert(err, "OutputNotFound", "InsufficientConfirmations"):

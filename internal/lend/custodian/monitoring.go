@@ -77,7 +77,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge("program_contract_version", lend.ContractVersion, "Version of the contract that this program deploys.")
 	sendGauge("open_payouts", float64(s.openPayoutCount), "Payouts whose output is unspent.")
 	sendGauge("overdue_payouts", float64(s.overduePayoutCount), "Open payouts that are overdue.")
-	sendMetric(prometheus.CounterValue, "sent_payments_total", float64(s.sentPaymentCount), "Payments that this process sent, including replacements.")
+	sendMetric(prometheus.CounterValue, "sent_payments_total", float64(s.sentPaymentCount), "Payments that this process sent.")
+	sendMetric(prometheus.CounterValue, "sent_children_total", float64(s.sentChildCount), "Children that this process sent, including replacements.")
+	sendGauge("fee_wallet_satoshis", float64(s.walletValue), "Unspent coins of the fee wallet.")
+	sendGauge("max_fee_satoshis", float64(c.custodian.Fees.MaxFee), "Highest fee of one child.")
+	sendGauge("daily_fees_satoshis", float64(s.dailyFees), "Fees that the children of the last 24 hours offer.")
+	sendGauge("daily_fee_limit_satoshis", float64(c.custodian.Fees.DailyLimit), "The limit of those fees.")
 	if contract := s.contract; contract != nil {
 		sendGauge("contract_version", float64(contract.version), "Version of the deployed contract.")
 		sendGauge("price_tokens", convertUnits(contract.price, lend.TokenDecimals), "Price of one coin.")

@@ -180,12 +180,12 @@ func TestDepositThatOneReorgMovesAndAnotherDropsIsAudited(t *testing.T) {
 
 func TestMovedPayoutStaysPaidAfterTheSpentWindow(t *testing.T) {
 	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
-		for _, isPaidFirst := range []bool{false, true} {
+		for _, isSpentFirst := range []bool{false, true} {
 			fork := f.Pin
 			deposit, outpoint := f.releaseDeposit()
 			f.AnchorHead()
 			payment := f.requireRelease(outpoint, firstFee)
-			if isPaidFirst {
+			if isSpentFirst {
 				f.MineBlocks(1, payment)
 				f.runRounds()
 				f.MineBranch(fork, 16, deposit, payment)

@@ -1,12 +1,10 @@
 package custodian
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/lend"
 )
 
 // rescanBlocks is the number of external blocks that are searched at once for a new account, and
@@ -23,47 +21,6 @@ func (s *state) scheduleRescan(height bitcoin.Height) {
 	if floor < s.Cursor.Height {
 		s.Rescans = append(s.Rescans, rescanRange{floor, s.Cursor.Height})
 	}
-}
-
-// scheduleBlockRescan adds only the scanned block at height.
-func (s *state) scheduleBlockRescan(height bitcoin.Height) {
-	index, _ := slices.BinarySearchFunc(s.Rescans, height, func(r rescanRange, height bitcoin.Height) int { return cmp.Compare(r.Last, height) })
-	if index == len(s.Rescans) || s.Rescans[index].Floor >= height {
-		s.Rescans = slices.Insert(s.Rescans, index, rescanRange{height - 1, height})
-	}
-}
-
-// rescanReturnedPayment schedules the block of the payment of id if one of its outputs needs a new claim: the pin was
-// on a branch with another version, which took the credit. The custodian's own scan need not have seen that branch.
-func (c *custodian) rescanReturnedPayment(ctx context.Context, s session, id bitcoin.OutputID) error {
-	height, isPaid := c.state.PaymentHeights[id]
-	if !isPaid {
-		return nil
-	}
-	outpoints, isKnown := c.state.CreditableOutputs[id]
-	if !isKnown {
-		// The state file of an older program lacks the successor of a migration.
-		view, err := s.lend.GetPayout(ctx, id)
-		if err != nil {
-			return err
-		}
-		if lend.DepositState(view.Deposit.State) == lend.DepositMigrated {
-			outpoints = append(outpoints, lend.GetSuccessor(view))
-		}
-	}
-	for _, outpoint := range outpoints {
-		hasReturned, err := s.lend.HasReturnedWithoutCredit(ctx, outpoint)
-		if hasReturned {
-			hasReturned, err = s.lend.NewVerifiedReader().HasReturnedWithoutCredit(ctx, outpoint)
-		}
-		if err != nil {
-			return err
-		}
-		if hasReturned {
-			c.state.scheduleBlockRescan(height)
-		}
-	}
-	return nil
 }
 
 // truncateRescans removes the blocks above height.

@@ -14,6 +14,8 @@ import (
 // a round that exceeds roundTimeSlice ends after its current step, and its node is then skipped for as long as the round took.
 const roundTimeSlice = 5 * time.Second
 
+const announcementTask = "announce payouts"
+
 // turn is a node's position in that schedule.
 type turn struct {
 	// nextStepIndex is the step at which the node's next round starts, so that a slow node also reaches the last one.
@@ -31,7 +33,7 @@ func (c *custodian) runRound(ctx context.Context) error {
 		return nil
 	}
 	c.hasUnsavedFees = false
-	return c.state.save(c.Directory)
+	return c.saveState()
 }
 
 // selectNode returns the next URL whose node is not skipped, or else the one that resumes first.
@@ -101,30 +103,25 @@ func (r *round) listSteps(ctx context.Context) []func() {
 			}
 		}
 	}
-	verifiedCount := len(r.state.Payouts)
 	return []func(){
-		requireScan(newStep("resolve anchors", r.resolveAnchors)),
-		requireScan(newStep("verify payouts", r.verifyPayouts)),
+		requireScan(newStep("resolve anchors", func(ctx context.Context, s session) error { return r.tracker.AdvanceAnchors(ctx, s.node) })),
+		requireScan(newStep(announcementTask, r.announceNewPayouts)),
 		requireScan(func() {
-			r.runTask(ctx, "send payments", taskTimeout, extendTimeoutOnReceipts(ctx, r.sendPayments))
+			r.runTask(ctx, "send payments", taskTimeout, r.sendPayments)
+			r.runTask(ctx, "raise fees", taskTimeout, r.raiseFees)
 			r.rebroadcastPayments(r.session)
-			r.countPayouts(r.session, verifiedCount)
+			r.countPayouts(r.session)
 		}),
-		requireScan(newStep("refresh payouts", extendTimeoutOnReceipts(ctx, r.refreshPayouts))),
+		requireScan(newStep("record outcomes", r.recordOutcomes)),
 		requireScan(newStep("rescan for deposits", r.rescanDeposits)),
 		// Pruned peers serve every other task, so a failed backfill does not make the custodian unhealthy.
 		requireScan(func() { r.reportFailure(ctx, "search old blocks for new accounts", r.backfillDeposits(ctx, r.session)) }),
-		newStep("record block hashes", r.recordBlockHashes),
+		newStep("record block hashes", func(ctx context.Context, s session) error { return r.tracker.RecordBlockHashes(ctx, s.url, s.node) }),
 		newStep("read the contract", r.readContractStatus),
 		newStep("list positions", r.sweepPositions),
 		newStep("audit positions", r.auditPositions),
 		requireScan(newStep("check spends", r.checkSpends)),
-		func() {
-			// The claim of an unregistered version would be a second credit.
-			if r.runTask(ctx, "register payments", taskTimeout, r.registerQueuedVersions) {
-				r.runTask(ctx, "claim deposits", taskTimeout, extendTimeoutOnReceipts(ctx, r.claimDeposits))
-			}
-		},
+		newStep("claim deposits", r.claimDeposits),
 	}
 }
 
@@ -133,14 +130,14 @@ func (r *round) connectNode(ctx context.Context, _ session) (err error) {
 	if s.node, err = r.Dial(ctx, s.url); err != nil {
 		return err
 	}
-	s.lend = lend.NewClient(timerResettingNode{s.node}, r.Deployment, crypto.ToECDSAUnsafe(r.Key.Serialize()))
+	s.lend = lend.NewClient(s.node, r.Deployment, crypto.ToECDSAUnsafe(r.Key.Serialize()))
 	s.lend.CheckQuotesWith(&r.quoteChecker)
 	return nil
 }
 
 func (r *round) listPayouts(ctx context.Context, _ session) (err error) {
 	s := &r.session
-	s.pinRequestTime = time.Now()
+	s.pinRequestTime, s.firstNewIndex = time.Now(), len(r.state.Payouts)
 	if s.pin, err = s.lend.GetPin(ctx); err == nil {
 		s.newPayouts, err = r.listNewPayouts(ctx, *s)
 	}

@@ -1,35 +1,19 @@
 package custodian
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/gob"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
-	"github.com/pinchain/pinchain/internal/platform/configfile"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/bitcoin/wallet"
 )
 
-const (
-	stateFileName = "state"
-	// Version 2 adds fields, which are zero after reading version 1. Release 0.1.0 must not read it:
-	// it would pay a migration like a release.
-	stateFormatVersion = 2
-)
+// Each version adds fields, which are zero after reading an earlier one. Version 3 drops the versions of a payment.
+const stateFormatVersion = 3
 
-// state is everything that is derived from the two chains up to Cursor. Its file is:
-//
-//	| format version, 1 byte | gob of state | SHA-256 of the preceding bytes |
+// state is everything that is derived from the two chains up to Cursor. finality.Config stores it.
 type state struct {
 	GenesisHash common.Hash
 	Contract    common.Address
@@ -48,71 +32,32 @@ type state struct {
 	DepositOutputs map[wire.OutPoint]depositOutput
 	// Spends holds the spends of deposits that are unchecked or thefts.
 	Spends map[bitcoin.OutputID]*spend
-	// Payouts holds the verified, superfinal prefix of the contract's list.
+	// Payouts holds the announced prefix of the contract's list.
 	Payouts []*payout
-	// RecordedPages holds the payouts that may follow Payouts, in order.
-	RecordedPages []recordedPage
 	// PaymentHeights holds the external height at which the output of a payout was spent.
 	PaymentHeights map[bitcoin.OutputID]bitcoin.Height
-	// CreditableOutputs holds, for each payout, the P2WSH outputs of its signed and its mined payments. No reorg removes one.
-	CreditableOutputs map[bitcoin.OutputID][]wire.OutPoint
-	// UnregisteredVersions holds, for each payout, the payments that may have been signed without a registration. The last is registered first.
-	UnregisteredVersions map[bitcoin.OutputID][]contracts.PaymentVersion
-	// EarlierPayoutCounts holds, by the hash of each RPC URL, the number of payouts when that node first reported a
-	// contract that registers payments.
-	EarlierPayoutCounts map[common.Hash]uint64
-	// QueuedPayoutCount is the length of the prefix of Payouts for which every fee of the policy was added to UnregisteredVersions.
-	QueuedPayoutCount uint64
+	// RecordedOutcomes holds those of them for which the contract has that block, or can never get it.
+	RecordedOutcomes map[bitcoin.OutputID]bool
+	// FeeWallet has the coins since the first start with Config.Key.
+	FeeWallet *wallet.Wallet
 }
 
 func newState() *state {
 	return &state{
 		DepositOutputs: make(map[wire.OutPoint]depositOutput), Spends: make(map[bitcoin.OutputID]*spend),
-		PaymentHeights: make(map[bitcoin.OutputID]bitcoin.Height), CreditableOutputs: make(map[bitcoin.OutputID][]wire.OutPoint),
-		UnregisteredVersions: make(map[bitcoin.OutputID][]contracts.PaymentVersion), EarlierPayoutCounts: make(map[common.Hash]uint64),
+		PaymentHeights: make(map[bitcoin.OutputID]bitcoin.Height), RecordedOutcomes: make(map[bitcoin.OutputID]bool),
 	}
 }
 
 // loadState returns the state at the genesis pin if the file is missing or damaged.
 func loadState(config Config) (*state, error) {
+	loaded := newState()
+	if isLoaded, err := config.LoadState(loaded, stateFormatVersion); isLoaded || err != nil {
+		return loaded, err
+	}
 	initial := newState()
 	initial.GenesisHash, initial.Contract, initial.Cursor = config.Network.GenesisHash, config.Deployment.Lend, chainreader.NewCursor(config.Network.External.Pin())
-	path := filepath.Join(config.Directory, stateFileName)
-	content, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return initial, nil
-	} else if err != nil {
-		return nil, err
-	}
-	saved, err := decodeState(content)
-	if err != nil {
-		config.Logger.Warn("state file is unusable; scanning again from the genesis pin", "path", path, "error", err)
-		return initial, nil
-	}
-	if saved.GenesisHash != initial.GenesisHash || saved.Contract != initial.Contract {
-		return nil, fmt.Errorf("%s belongs to contract %s of network %s, expected contract %s of network %s",
-			path, saved.Contract, saved.GenesisHash, initial.Contract, initial.GenesisHash)
-	}
-	return saved, nil
+	return initial, nil
 }
 
-func decodeState(content []byte) (*state, error) {
-	checksumOffset := len(content) - sha256.Size
-	if checksumOffset < 1 || sha256.Sum256(content[:checksumOffset]) != [sha256.Size]byte(content[checksumOffset:]) {
-		return nil, errkind.Corruptf("checksum mismatch")
-	}
-	if content[0] < 1 || content[0] > stateFormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected 1..%d", content[0], stateFormatVersion)
-	}
-	decoded := newState()
-	return decoded, gob.NewDecoder(bytes.NewReader(content[1:checksumOffset])).Decode(decoded)
-}
-
-func (s *state) save(directory string) error {
-	content := bytes.NewBuffer([]byte{stateFormatVersion})
-	if err := gob.NewEncoder(content).Encode(s); err != nil {
-		return err
-	}
-	checksum := sha256.Sum256(content.Bytes())
-	return configfile.Write(filepath.Join(directory, stateFileName), append(content.Bytes(), checksum[:]...), 0o600)
-}
+func (c *custodian) saveState() error { return c.SaveState(c.state, stateFormatVersion) }

@@ -37,7 +37,9 @@ type status struct {
 	maxTipAge         time.Duration
 
 	openPayoutCount, overduePayoutCount int
-	sentPaymentCount                    int
+	sentPaymentCount, sentChildCount    int
+	// walletValue is the balance of the fee wallet, and dailyFees what counts against its limit.
+	walletValue, dailyFees uint64
 	// backfillAccountCount counts the accounts whose earlier deposits may be unknown.
 	backfillAccountCount int
 	// thefts describes each stolen deposit.
@@ -120,6 +122,7 @@ func (c *custodian) publishStatus() {
 	published := c.status
 	published.failures, published.thefts, published.publishTime = maps.Clone(published.failures), c.listThefts(), time.Now()
 	published.backfillAccountCount = len(c.state.BackfillStages) - c.state.countAccounts(backfillDone)
+	published.walletValue, published.dailyFees = c.sumWalletCoins(), c.feeLedger.SumCharges(time.Now())
 	// A task has failed at every node only after a round with each.
 	maps.DeleteFunc(published.failures, func(_ string, failure taskFailure) bool { return c.roundCount-failure.startRound+1 < len(c.RPCURLs) })
 	c.publishedStatus.Store(&published)
@@ -164,18 +167,17 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 	return nil
 }
 
-// countPayouts includes the unverified payouts, so that one which cannot be proven becomes overdue too.
-// verifiedCount is the index of the first of s.newPayouts.
-func (c *custodian) countPayouts(s session, verifiedCount int) {
+// countPayouts includes the listed payouts, so that one which cannot be announced becomes overdue too.
+func (c *custodian) countPayouts(s session) {
 	c.status.openPayoutCount, c.status.overduePayoutCount = 0, 0
 	waitHeights := make(map[bitcoin.OutputID]bitcoin.Height)
 	countPayout := func(id bitcoin.OutputID, localHeight uint64, reported lend.PayoutStatus) {
-		if _, isPaid := c.state.PaymentHeights[id]; isPaid || reported == lend.PayoutPaid || reported.HasOrphanedBlock() {
+		if _, isSpent := c.state.PaymentHeights[id]; isSpent || reported > lend.PayoutPayable {
 			return
 		}
 		// A payout that no anchor covers waits from the round that first listed it.
 		startHeight, isKnown := s.waitHeights[id]
-		if covering, isAnchored := c.verifier.FindFirstAnchor(protocol.Height(localHeight)); !isKnown && isAnchored {
+		if covering, isAnchored := c.tracker.FindFirstAnchor(protocol.Height(localHeight)); !isKnown && isAnchored {
 			startHeight = covering.ExternalHeight
 		} else if !isKnown {
 			startHeight = c.state.Cursor.Height
@@ -186,7 +188,7 @@ func (c *custodian) countPayouts(s session, verifiedCount int) {
 			c.status.overduePayoutCount++
 		}
 	}
-	for _, p := range c.state.Payouts[:verifiedCount] {
+	for _, p := range c.state.Payouts[:s.firstNewIndex] {
 		countPayout(p.OutputID, p.LocalHeight, p.attemptsByURL[s.url].reportedStatus)
 	}
 	for _, view := range s.newPayouts {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -79,29 +80,31 @@ func (c *custodian) findReportedSpend(ctx context.Context, s session, deposit co
 	transaction, err := c.fetchSpend(ctx, s, outpoint, height)
 	if transaction != nil {
 		c.state.recordSpend(outpoint, height, transaction)
+		c.recordPayments(height, btcutil.NewTx(transaction))
 	}
 	return err
 }
 
 // checkSpends decides for each queued spend whether it is a payment or a theft, and returns the last failure.
 func (c *custodian) checkSpends(ctx context.Context, s session) (lastErr error) {
-	orders, isSuperfinal := make(map[bitcoin.OutputID]*lend.PayoutOrder), make(map[bitcoin.OutputID]bool)
+	orders, isUnannounced := make(map[bitcoin.OutputID]*lend.PayoutOrder), make(map[bitcoin.OutputID]bool)
 	for _, p := range c.state.Payouts {
-		if c.state.Spends[p.OutputID] != nil {
+		if c.state.Spends[p.OutputID] != nil && p.hasTxid() {
 			orders[p.OutputID] = &p.PayoutOrder
 		}
 	}
-	superfinal, _ := c.verifier.GetSuperfinalAnchor()
-	for _, view := range s.newPayouts {
-		isSuperfinal[view.Deposit.OutputId] = view.LocalHeight <= uint64(superfinal.Height)
+	if _, isFailing := c.status.failures[announcementTask]; !isFailing {
+		for _, view := range s.newPayouts[min(len(s.newPayouts), len(c.state.Payouts)-s.firstNewIndex):] {
+			isUnannounced[view.Deposit.OutputId] = true
+		}
 	}
 	startTime := time.Now()
 	for id, queued := range c.state.Spends {
 		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound {
 			break
 		}
-		// The verification of a listed, superfinal payout will supply its order without a transaction for each spend.
-		if queued.Theft != "" || (orders[id] == nil && isSuperfinal[id]) {
+		// The announcement of a listed payout will supply its order without a transaction for each spend.
+		if queued.Theft != "" || (orders[id] == nil && isUnannounced[id]) {
 			continue
 		}
 		if err := c.checkSpend(ctx, s, *queued, orders[id]); err != nil {
@@ -111,7 +114,7 @@ func (c *custodian) checkSpends(ctx context.Context, s session) (lastErr error) 
 	return lastErr
 }
 
-// checkSpend takes a nil order if the spent output has none among the verified payouts.
+// checkSpend takes a nil order if the spent output has no announced payment.
 func (c *custodian) checkSpend(ctx context.Context, s session, queued spend, order *lend.PayoutOrder) (err error) {
 	if queued.Transaction == nil {
 		if queued.Transaction, err = c.fetchSpend(ctx, s, queued.Outpoint, queued.Height); queued.Transaction == nil {
@@ -129,7 +132,7 @@ func (c *custodian) checkSpend(ctx context.Context, s session, queued spend, ord
 		}
 	}
 	attributes := []any{"output", queued.Outpoint, "txid", queued.Transaction.TxHash().String(), "external_height", queued.Height}
-	if theft := c.checkPayment(queued.Transaction, order); theft != nil {
+	if theft := lend.CheckSpend(queued.Transaction, order, uint64(max(c.Fees.MaxFee, lend.DefaultMaxFee))); theft != nil {
 		c.state.Spends[id].Theft = theft.Error()
 		c.Logger.Error("a deposit is stolen", append(attributes, "error", theft)...)
 		return nil
@@ -144,28 +147,16 @@ func (c *custodian) checkSpend(ctx context.Context, s session, queued spend, ord
 func (c *custodian) readVerifiedOrder(ctx context.Context, s session, outpoint wire.OutPoint) (*lend.PayoutOrder, error) {
 	reader := s.lend.NewVerifiedReader()
 	view, err := reader.GetPayout(ctx, bitcoin.NewOutputID(outpoint))
-	if !lend.IsVerifiedRevert(err, "UnknownPayout") {
-		return new(lend.NewPayoutOrder(view)), err
+	if err == nil {
+		return reader.GetPayoutOrder(ctx, view)
+	} else if !lend.IsVerifiedRevert(err, "UnknownPayout") {
+		return nil, err
 	}
 	if _, isScanned := c.state.DepositOutputs[outpoint]; isScanned {
 		return nil, nil
 	}
 	_, err = reader.GetDeposit(ctx, outpoint)
 	return nil, err
-}
-
-// checkPayment is lend.CheckSpend. It accepts a surplus at any deposit address of the account, because no event states its key version.
-func (c *custodian) checkPayment(transaction *wire.MsgTx, order *lend.PayoutOrder) (err error) {
-	for _, scheme := range c.schemes {
-		var surplusScript []byte
-		if order != nil {
-			surplusScript = scheme.BuildOutputScript(order.Account)
-		}
-		if err = lend.CheckSpend(transaction, order, surplusScript, uint64(c.Fees.getHighestAcceptedFee())); err == nil {
-			break
-		}
-	}
-	return err
 }
 
 // listThefts returns a sorted description of each theft that the operator has not acknowledged.

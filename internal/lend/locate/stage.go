@@ -19,7 +19,7 @@ const coinbaseConfirmations = 100
 type Stage uint8
 
 const (
-	// Credited means that the contract has the output, in any state, and that no claim of it is due.
+	// Credited means that the contract has the output, in any state.
 	Credited Stage = iota
 	// Unknown means that neither the pinned chain nor the scanned blocks have the output.
 	Unknown
@@ -33,7 +33,7 @@ const (
 	AbovePin
 	// Confirming means that the output lacks confirmations at the pin.
 	Confirming
-	// Unclaimed means that the output is deep enough, and that nobody has claimed it, or another version has taken its credit.
+	// Unclaimed means that the output is deep enough, and that nobody has claimed it.
 	Unclaimed
 )
 
@@ -71,13 +71,6 @@ func (o *Output) CountRequiredConfirmations() uint32 {
 func (s *search) classifyOutput(ctx context.Context, o *Output) (err error) {
 	if o.Deposit, err = s.Reader.GetDeposit(ctx, o.Outpoint); !lend.IsRevert(err, "UnknownDeposit") {
 		o.Stage, o.Value, o.Owner = Credited, o.Deposit.Value, &Owner{o.Deposit.Account, o.Deposit.KeyVersion}
-		if err != nil || !o.Deposit.Spendable || lend.DepositState(o.Deposit.State).HasPayout() {
-			return err
-		}
-		hasLostCredit, err := s.Reader.HasLostCredit(ctx, o.Deposit)
-		if hasLostCredit {
-			o.Stage = Unclaimed
-		}
 		return err
 	}
 	pinned, err := s.Reader.GetOutput(ctx, o.Outpoint)

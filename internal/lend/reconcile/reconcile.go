@@ -1,5 +1,5 @@
 // Package reconcile compares the loan book that the nodes report with the external chain, which it
-// reads over its own connection. Unlike the contract, it sees whom a spend of a deposit paid.
+// reads over its own connection. Unlike the contract, it sees every spend, however old.
 package reconcile
 
 import (
@@ -163,19 +163,11 @@ func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, f
 	case lend.DepositState(deposit.State).HasPayout():
 		entry.Result, err = c.classifyPayout(ctx, deposit, found)
 	case found.spend == nil:
-		entry.Result, err = c.classifyUnspentOutput(ctx, deposit)
+		entry.Result = Held
 	default:
 		entry.Result = SpentWithoutPayout
 	}
 	return entry, err
-}
-
-func (c comparison) classifyUnspentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
-	hasLostCredit, err := c.Reader.HasLostCredit(ctx, deposit)
-	if hasLostCredit {
-		return Unclaimed, err
-	}
-	return Held, err
 }
 
 func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
@@ -210,7 +202,7 @@ func (c comparison) classifyPayout(ctx context.Context, deposit contracts.Deposi
 		}
 	}
 	if found.spend != nil {
-		return c.classifyPayment(payout, found.spend), nil
+		return c.classifyPayment(ctx, payout, found.spend)
 	}
 	startHeight, err := c.findWaitStart(ctx, payout.LocalHeight)
 	switch {
@@ -233,13 +225,15 @@ func (c comparison) findWaitStart(ctx context.Context, localHeight uint64) (bitc
 	return bitcoin.Height(pin.Height), err
 }
 
-func (c Config) classifyPayment(payout contracts.PayoutView, spend *wire.MsgTx) Result {
-	switch {
-	case lend.CheckSpend(spend, new(lend.NewPayoutOrder(payout)), payout.SurplusScript, c.MaxFee) != nil:
-		return Mispaid
+func (c Config) classifyPayment(ctx context.Context, payout contracts.PayoutView, spend *wire.MsgTx) (Result, error) {
+	switch order, err := c.Reader.GetPayoutOrder(ctx, payout); {
+	case err != nil:
+		return 0, err
+	case lend.CheckSpend(spend, order, c.MaxFee) != nil:
+		return Mispaid, nil
 	case lend.DepositState(payout.Deposit.State) == lend.DepositMigrated:
-		return Migrated
+		return Migrated, nil
 	default:
-		return Paid
+		return Paid, nil
 	}
 }

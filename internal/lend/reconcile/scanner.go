@@ -67,11 +67,17 @@ func newScanner(ctx context.Context, config Config, book *lend.Book) (*scanner, 
 	if err := config.Reader.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
 		addAccount(payout.Deposit.Account, payout.Deposit)
 		s.payouts[payout.Deposit.OutputId] = payout
-		if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
-			s.isSuccessor[lend.GetSuccessor(payout)] = true
-		}
 	}); err != nil {
 		return nil, fmt.Errorf("list the payouts: %w", err)
+	}
+	for _, payout := range s.payouts {
+		if lend.DepositState(payout.Deposit.State) == lend.DepositMigrated {
+			successor, err := config.Reader.GetSuccessor(ctx, payout)
+			if err != nil {
+				return nil, fmt.Errorf("read the migration of %s: %w", lend.GetOutpoint(payout.Deposit), err)
+			}
+			s.isSuccessor[successor] = true
+		}
 	}
 	s.accountCount = len(s.accountByScript) / len(schemes)
 	return s, nil

@@ -1,12 +1,14 @@
-// Package settlement tells a paid payout from a stolen one. The contract reports PAID for every spend of a payout's
-// output, so this package finds the spending transaction, and passes it to lend.CheckSpend.
+// Package settlement tells a paid payout from a stolen one where the contract cannot: for a payout from before contract
+// version 4, and for one whose outcome the pin no longer shows. It finds the spend, and passes it to lend.CheckSpend.
 package settlement
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -18,9 +20,11 @@ import (
 // Payout is a payout whose Status a Checker corrects.
 type Payout struct {
 	contracts.PayoutView
-	// Theft is the result of lend.CheckSpend if Status is lend.PayoutStolen.
+	// Theft wraps lend.ErrStolen if Status is lend.PayoutStolen.
 	Theft error
 
+	// order is nil while the output is unspent.
+	order *lend.PayoutOrder
 	// spend is nil until the spending transaction is found.
 	spend *wire.MsgTx
 	// spentHeight is 0 unless the pin's spent window has the spend.
@@ -32,10 +36,23 @@ func (p *Payout) GetStatus() lend.PayoutStatus { return lend.PayoutStatus(p.Stat
 
 func (p *Payout) setSpend(spend *wire.MsgTx, maxFee uint64) {
 	p.spend, p.Status = spend, uint8(lend.PayoutPaid)
-	p.Theft = lend.CheckSpend(spend, new(lend.NewPayoutOrder(p.PayoutView)), p.SurplusScript, maxFee)
+	p.Theft = lend.CheckSpend(spend, p.order, maxFee)
 	if p.Theft != nil {
 		p.Status = uint8(lend.PayoutStolen)
 	}
+}
+
+func (p *Payout) hasFixedPayment() bool { return p.order != nil && p.order.Txid != chainhash.Hash{} }
+
+// readOrder sets order, unless the output is unspent, and explains a theft that the contract reports.
+func (p *Payout) readOrder(ctx context.Context, reader *lend.Reader) (err error) {
+	if p.GetStatus() <= lend.PayoutPayable {
+		return nil
+	}
+	if p.order, err = reader.GetPayoutOrder(ctx, p.PayoutView); p.GetStatus() == lend.PayoutStolen {
+		p.Theft = fmt.Errorf("%w: a transaction other than payment %s spends it", lend.ErrStolen, p.order.Txid)
+	}
+	return err
 }
 
 // ErrScanFailed means that the external peers did not deliver the blocks that may have a spend.
@@ -66,7 +83,10 @@ func (c *Checker) CorrectStatuses(ctx context.Context, payouts ...*Payout) error
 	for page := range slices.Chunk(payouts, lend.PayoutPageLength) {
 		snapshot := c.Reader.NewSnapshot() // One snapshot for all pages could outlast the nodes' state history.
 		for _, payout := range page {
-			if payout.GetStatus() == lend.PayoutPaid {
+			if err := payout.readOrder(ctx, snapshot); err != nil {
+				return err
+			}
+			if payout.GetStatus() == lend.PayoutPaid && !payout.hasFixedPayment() {
 				if err := c.findPinnedPayment(ctx, snapshot, payout); err != nil {
 					return err
 				}

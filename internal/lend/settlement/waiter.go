@@ -52,7 +52,7 @@ func (w *Waiter) readPayout(ctx context.Context, reader *lend.Reader) (*Payout, 
 	if err != nil {
 		return nil, err
 	}
-	view, err := reader.GetEffectivePayout(ctx, deposit.OutputId)
+	view, err := reader.GetPayout(ctx, deposit.OutputId)
 	return &Payout{PayoutView: view}, err
 }
 
@@ -79,7 +79,7 @@ func (w *Waiter) readProgress(ctx context.Context) (string, error) {
 	case lend.PayoutPaid, lend.PayoutStolen:
 		return w.verifyOutcome(ctx, payout)
 	default:
-		return "a reorg has removed the output's block; `lend reconcile` tells whether it was mined again and paid", nil
+		return "the pin shows neither the output nor its payment; `lend reconcile` tells whether it is orphaned or paid", nil
 	}
 }
 
@@ -97,6 +97,15 @@ func (w *Waiter) verifyOutcome(ctx context.Context, reported *Payout) (string, e
 	verified, err := w.readPayout(ctx, reader)
 	if err != nil {
 		return "", err
+	}
+	if err := verified.readOrder(ctx, reader); err != nil {
+		return "", err
+	}
+	switch status := verified.GetStatus(); {
+	case verified.hasFixedPayment() && !status.HasOrphanedBlock():
+		return "", verified.Theft
+	case reported.spend == nil:
+		return unverifiedText, nil
 	}
 	outpoint := lend.GetOutpoint(verified.Deposit)
 	isMined := w.scanner.spends[outpoint].transaction == reported.spend

@@ -1,0 +1,309 @@
+// Package signer is the service that holds one key of Dolmen Lend's deposits. It trusts neither the custodian nor a node.
+//
+// Invariants:
+//   - A request names only a receipt and a payout. The signed transaction comes from the contract's event in that receipt.
+//   - That receipt is verified, and its block is superfinal by the signer's own scan of the external chain.
+//   - The charge against the daily limit is on disk before the key store is asked.
+package signer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/audit/verify"
+	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/finality"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
+	"github.com/pinchain/pinchain/internal/lend/spending"
+	"github.com/pinchain/pinchain/internal/platform/process"
+)
+
+const (
+	roundInterval = time.Second
+	saveInterval  = 30 * time.Second
+	// roundTimeout and proofTimeout bound the use of one node by a round and by a request.
+	roundTimeout = 30 * time.Second
+	proofTimeout = 5 * time.Second
+	// suspensionFactor is the multiple of the time that a node took, for which the other nodes then go first.
+	suspensionFactor = 10
+	// maxProvenAnnouncements bounds the cache of announcements.
+	maxProvenAnnouncements = 256
+	stateFormatVersion     = 1
+)
+
+// ErrUnprovable means that the signer has no proof of an announcement, and that one of its nodes may never supply it.
+var ErrUnprovable = errors.New("the node cannot prove the announcement")
+
+// Node is the part of *client.Client that the signer uses.
+type Node interface {
+	verify.HeaderSource
+	GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error)
+	Close()
+}
+
+// Config configures a signer.
+type Config struct {
+	finality.Config
+	// Dial connects to one of RPCURLs.
+	Dial func(ctx context.Context, url string) (Node, error)
+	Key  keystore.Store
+	// DailyLimit bounds the satoshis that the payments of any 24 hours take out of custody.
+	DailyLimit uint64
+}
+
+// state is a cache of the scan.
+type state struct {
+	GenesisHash common.Hash
+	Contract    common.Address
+	Cursor      chainreader.Cursor
+	Anchors     verify.State
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	Config
+	schemes []lend.DepositScheme
+	// publishedStatus needs no lock.
+	publishedStatus atomic.Pointer[status]
+
+	// lock is a mutex whose wait can time out. It guards the fields below.
+	lock    chan struct{}
+	state   *state
+	tracker *finality.Tracker
+	ledger  *spending.Ledger
+	// provenPayments holds the payments of superfinal announcements.
+	provenPayments map[common.Hash][]lend.Payment
+	// keyStoreErrors holds the failures at the scanned tip. Those payments wait for the next block.
+	keyStoreErrors map[chainhash.Hash]error
+	// resumeTimes holds the end of each node's suspension.
+	resumeTimes map[string]time.Time
+	status      status
+}
+
+// New opens the files in config.Directory, which the caller has locked.
+func New(config Config) (_ *Service, err error) {
+	s := &Service{
+		Config: config, lock: make(chan struct{}, 1), state: new(state), provenPayments: make(map[common.Hash][]lend.Payment),
+		keyStoreErrors: make(map[chainhash.Hash]error), resumeTimes: make(map[string]time.Time),
+		status: status{tipTime: time.Now(), syncTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
+	}
+	if s.schemes, err = s.Deployment.ListDepositSchemes(s.Network.ChainID); err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(s.schemes, func(scheme lend.DepositScheme) bool { return scheme.Keys.HasKey(s.Key.PublicKey) }) {
+		return nil, fmt.Errorf("public key %x is not among the deployment's custodian_keys", s.Key.PublicKey.SerializeCompressed())
+	}
+	if isLoaded, err := s.LoadState(s.state, stateFormatVersion); err != nil {
+		return nil, err
+	} else if !isLoaded {
+		s.state = &state{GenesisHash: s.Network.GenesisHash, Contract: s.Deployment.Lend, Cursor: chainreader.NewCursor(s.Network.External.Pin())}
+	}
+	if s.tracker, err = finality.NewTracker(s.Config.Config, &s.state.Anchors); err != nil {
+		return nil, err
+	}
+	if s.ledger, err = spending.OpenLedger(s.Directory, s.DailyLimit); err != nil {
+		return nil, err
+	}
+	s.publishStatus()
+	return s, nil
+}
+
+// Run serves on listener until ctx ends. It returns an error only for a bad Config or a local failure.
+func Run(ctx context.Context, config Config, listener net.Listener) error {
+	lock, err := process.LockDirectory(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := New(config)
+	if err != nil {
+		return err
+	}
+	server := s.NewServer()
+	defer server.Close()
+	go func() { _ = server.Serve(process.LimitMonitoringListener(listener)) }()
+	s.Logger.Info("signer started", "url", "http://"+listener.Addr().String(),
+		"public_key", fmt.Sprintf("%x", s.Key.PublicKey.SerializeCompressed()), "daily_limit", lend.FormatValue(s.DailyLimit))
+	for rounds, saves := time.Tick(roundInterval), time.Tick(saveInterval); ; {
+		select {
+		case <-rounds:
+			s.RunRound(ctx)
+		case <-saves:
+			if err := s.saveState(); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			_ = server.Close() // That cancels the request that holds the lock.
+			return s.saveState()
+		}
+	}
+}
+
+func (s *Service) runLocked(ctx context.Context, action func() error) error {
+	select {
+	case s.lock <- struct{}{}:
+	case <-ctx.Done():
+		return fmt.Errorf("the signer is busy: %w", ctx.Err())
+	}
+	defer func() { s.publishStatus(); <-s.lock }()
+	return action()
+}
+
+func (s *Service) saveState() error {
+	return s.runLocked(context.Background(), func() error { return s.SaveState(s.state, stateFormatVersion) })
+}
+
+// RunRound scans the external chain, and follows the anchors with the node that has waited longest.
+func (s *Service) RunRound(ctx context.Context) {
+	_ = s.runLocked(ctx, func() error {
+		scanErr, url := s.scanChain(ctx), s.listNodes()[0]
+		nodeErr := s.useNode(ctx, url, roundTimeout, func(ctx context.Context, node Node) error {
+			return errors.Join(s.tracker.AdvanceAnchors(ctx, node), s.tracker.RecordBlockHashes(ctx, url, node))
+		})
+		if s.status.syncErr = errors.Join(scanErr, nodeErr); s.status.syncErr == nil {
+			s.status.syncTime = time.Now()
+		}
+		s.logProblems()
+		return nil
+	})
+}
+
+func (s *Service) scanChain(ctx context.Context) error {
+	tip, err := s.Chain.Scan(ctx, &s.state.Cursor, s.tracker)
+	if tip != nil && tip.Height() != s.status.externalHeight {
+		s.status.externalHeight, s.status.tipTime = tip.Height(), time.Now()
+		clear(s.keyStoreErrors)
+	}
+	return err
+}
+
+// listNodes returns RPCURLs by the end of their suspension.
+func (s *Service) listNodes() []string {
+	return slices.SortedStableFunc(slices.Values(s.RPCURLs), func(a, b string) int { return s.resumeTimes[a].Compare(s.resumeTimes[b]) })
+}
+
+// useNode suspends the node in proportion to the time that it takes, so a slow one gets a small share of the signer's time.
+func (s *Service) useNode(ctx context.Context, url string, timeout time.Duration, action func(context.Context, Node) error) error {
+	defer func(startTime time.Time) {
+		s.resumeTimes[url] = time.Now().Add(suspensionFactor * time.Since(startTime))
+	}(time.Now())
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	node, err := s.Dial(ctx, url)
+	if err == nil {
+		defer node.Close()
+		err = action(ctx, node)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", url, err)
+	}
+	return nil
+}
+
+// SignPayment returns the signature of the payment of the payout at request.Index, as request.Announcement states it.
+func (s *Service) SignPayment(ctx context.Context, request Request) (signature []byte, _ error) {
+	err := s.runLocked(ctx, func() (err error) {
+		if signature, err = s.signPayment(ctx, request); err != nil {
+			s.status.refusalCount++
+		}
+		return err
+	})
+	return signature, err
+}
+
+func (s *Service) signPayment(ctx context.Context, request Request) ([]byte, error) {
+	payments, err := s.provePayments(ctx, request.Announcement)
+	if err != nil {
+		return nil, err
+	}
+	index := slices.IndexFunc(payments, func(payment lend.Payment) bool { return payment.Index == request.Index })
+	if index < 0 {
+		return nil, fmt.Errorf("transaction %s announces no payment of payout %d of contract %s", request.Announcement, request.Index, s.Deployment.Lend)
+	}
+	payment, txid := payments[index], payments[index].Transaction.TxHash()
+	spend, err := payment.NewSpend(s.schemes)
+	if err != nil {
+		return nil, err
+	} else if !spend.Scheme.Keys.HasKey(s.Key.PublicKey) {
+		return nil, fmt.Errorf("the signer's key is not in key version %d", payment.KeyVersion)
+	} else if err := s.keyStoreErrors[txid]; err != nil {
+		return nil, err
+	}
+	outflow := s.computeOutflow(payment)
+	if err := s.ledger.Charge(time.Now(), txid, outflow); err != nil {
+		s.status.limitErr, s.status.limitTime = fmt.Errorf("payout %d: %w", payment.Index, err), time.Now()
+		return nil, err
+	}
+	signature, err := s.Key.Sign(ctx, spend)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if s.status.keyStoreErr = err; err != nil {
+		s.keyStoreErrors[txid] = err
+		return nil, err
+	}
+	s.status.signatureCount++
+	s.Logger.Info("signed a payment", "index", payment.Index, "output", payment.GetOutpoint(), "txid", txid.String(), "outflow", lend.FormatValue(outflow))
+	return signature, nil
+}
+
+// computeOutflow excludes a surplus or a successor that pays a key version of the signer's own deployment record.
+// An older version does not count as custody, because its keys may have leaked.
+func (s *Service) computeOutflow(payment lend.Payment) uint64 {
+	outflow := payment.Value
+	for _, output := range payment.Transaction.TxOut {
+		if slices.ContainsFunc(s.schemes[payment.KeyVersion:], func(scheme lend.DepositScheme) bool {
+			return bytes.Equal(output.PkScript, scheme.BuildOutputScript(payment.Account))
+		}) {
+			outflow -= min(outflow, uint64(output.Value))
+		}
+	}
+	return outflow
+}
+
+// provePayments asks each node until one proves that the receipt of announcement is superfinal.
+func (s *Service) provePayments(ctx context.Context, announcement common.Hash) (payments []lend.Payment, _ error) {
+	if payments, isProven := s.provenPayments[announcement]; isProven {
+		return payments, nil
+	}
+	errs := []error{s.scanChain(ctx)} // The custodian may have seen a block first.
+	for _, url := range s.listNodes() {
+		err := s.useNode(ctx, url, proofTimeout, func(ctx context.Context, node Node) (err error) {
+			payments, err = s.proveAtNode(ctx, node, announcement)
+			return err
+		})
+		if err == nil {
+			if len(s.provenPayments) == maxProvenAnnouncements {
+				clear(s.provenPayments)
+			}
+			s.provenPayments[announcement] = payments
+			return payments, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+func (s *Service) proveAtNode(ctx context.Context, node Node, announcement common.Hash) ([]lend.Payment, error) {
+	anchorErr := s.tracker.AdvanceAnchors(ctx, node)
+	receipt, err := node.GetVerifiedReceipt(ctx, announcement)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnprovable, err) // The node has pruned the receipt, or lacks its certificate.
+	}
+	if _, err = s.tracker.CheckSuperfinal(ctx, node, verify.GetReceiptBlock(receipt)); finality.IsUnprovable(err) {
+		return nil, fmt.Errorf("%w: %w", ErrUnprovable, err)
+	} else if err != nil {
+		return nil, errors.Join(anchorErr, err)
+	}
+	return s.Deployment.ListAnnouncedPayments(receipt)
+}
