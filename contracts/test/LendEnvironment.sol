@@ -5,6 +5,8 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {IExternalChain} from "../src/IExternalChain.sol";
 import {DolmenLend} from "../src/lend/DolmenLend.sol";
+import {LendAdministration} from "../src/lend/LendAdministration.sol";
+import {LendCustody} from "../src/lend/LendCustody.sol";
 import {LendProxy} from "../src/lend/LendProxy.sol";
 import {BPS_SCALE, RiskParameters, SATOSHIS_PER_COIN} from "../src/lend/LendTypes.sol";
 import {LoanToken} from "../src/lend/LoanToken.sol";
@@ -25,6 +27,8 @@ struct Payment {
     uint64 value;
     uint256 claimCount;
     uint256 payoutCount;
+    /// Whether its last spend was the payment of its payout.
+    bool isPaid;
 }
 
 /// @notice A deployment of Dolmen Lend, and the fuzzer's actions on the external chain and the clock.
@@ -38,12 +42,18 @@ abstract contract LendEnvironment {
 
     MockExternalChain public chain = installMockExternalChain();
     LoanToken public token = new LoanToken(address(this));
+    /// @dev These three have the address of the proxy.
     DolmenLend public lend;
+    LendCustody public custody;
+    LendAdministration public administration;
+    address internal _custodyModule =
+        CHEATCODES.deployCode("LendCustody.sol", abi.encode(CHEATCODES.deployCode("LendAdministration.sol")));
     Payment[] internal _payments;
 
     constructor() {
-        bytes memory initializer = abi.encodeCall(DolmenLend.initialize, (OPERATOR, token, CUSTODIAN_KEY, _buildParameters(500)));
-        lend = DolmenLend(address(new LendProxy(CHEATCODES.deployCode("DolmenLend.sol"), initializer)));
+        address implementation = CHEATCODES.deployCode("DolmenLend.sol", abi.encode(_custodyModule));
+        address proxy = address(new LendProxy(implementation, _encodeInitializer()));
+        (lend, custody, administration) = (DolmenLend(proxy), LendCustody(proxy), LendAdministration(proxy));
         for (uint256 index; index <= ACCOUNT_COUNT; ++index) {
             address holder = index < ACCOUNT_COUNT ? selectAccount(index) : OPERATOR;
             token.mint(holder, type(uint96).max);
@@ -56,7 +66,8 @@ abstract contract LendEnvironment {
     function payDepositAddress(uint256 accountSeed, uint256 valueSeed, uint256 blockCountSeed) public {
         (address account, bytes32 txid) = (selectAccount(accountSeed), keccak256(abi.encode(_payments.length)));
         uint64 value = MIN_DEPOSIT_VALUE + uint64(valueSeed % SATOSHIS_PER_COIN);
-        _payments.push(Payment(chain.addOutput(txid, 0, value, lend.getDepositScript(account, 0)), txid, account, value, 0, 0));
+        bytes32 outputId = chain.addOutput(txid, 0, value, lend.getDepositScript(account, 0));
+        _payments.push(Payment(outputId, txid, account, value, 0, 0, false));
         chain.mineBlocks(blockCountSeed % 8);
     }
 
@@ -64,11 +75,15 @@ abstract contract LendEnvironment {
         chain.reorganizeChain(uint32(Math.min(1 + (depthSeed % 16), chain.getPin().height)));
     }
 
-    /// @notice Spends an unspent output, with or without a payout, or mines an orphaned output again.
-    function changeOutputStatus(uint256 paymentSeed) external {
+    /// @notice Spends an unspent output, by the payment of its payout or by a theft, or mines an orphaned output again.
+    function changeOutputStatus(uint256 paymentSeed, bool isTheft) external {
         Payment storage payment = _selectPayment(paymentSeed);
         IExternalChain.Status status = chain.getOutputById(payment.outputId).status;
-        if (status == IExternalChain.Status.UNSPENT) chain.spendOutput(payment.outputId);
+        if (status == IExternalChain.Status.UNSPENT) {
+            chain.spendOutput(payment.outputId);
+            payment.isPaid = payment.payoutCount != 0 && !isTheft;
+            if (payment.isPaid) chain.addOutput(custody.getPayment(payment.outputId).txid, 1, 240, hex"51024e73");
+        }
         if (status == IExternalChain.Status.ABSENT) {
             chain.addOutput(payment.txid, 0, payment.value, lend.getDepositScript(payment.account, 0));
         }
@@ -104,8 +119,12 @@ abstract contract LendEnvironment {
     }
 
     function _getMarketValue(uint256 satoshis, uint256 shareBps) internal view returns (uint256) {
-        (uint256 price, ) = lend.getPrice();
+        (uint256 price, ) = administration.getPrice();
         return (satoshis * price * shareBps) / (SATOSHIS_PER_COIN * BPS_SCALE);
+    }
+
+    function _encodeInitializer() internal view returns (bytes memory) {
+        return abi.encodeCall(LendAdministration.initialize, (OPERATOR, token, CUSTODIAN_KEY, _buildParameters(500)));
     }
 
     function _buildParameters(uint16 rateBps) internal pure returns (RiskParameters memory) {

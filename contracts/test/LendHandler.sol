@@ -75,16 +75,20 @@ contract LendHandler is LendOperatorHandler {
         _recordPayout(payment);
         require(debt > threshold, "seizure: the debt was within the liquidation threshold");
         uint256 repayment = debt - lend.getPosition(payment.account).debt;
-        uint256 proceeds = _getMarketValue(lend.getPayout(payment.outputId).payeeValue, BPS_SCALE);
+        uint256 proceeds = _getMarketValue(custody.getPayout(payment.outputId).payeeValue, BPS_SCALE);
         require(proceeds * BPS_SCALE <= repayment * (BPS_SCALE + BONUS_BPS), "seizure: the proceeds exceed repayment plus bonus");
+    }
+
+    function recordOutcome(uint256 senderSeed, uint256 paymentSeed) external {
+        _callLend(selectAccount(senderSeed), abi.encodeCall(custody.refreshPayout, (_selectPayment(paymentSeed).outputId)));
     }
 
     /// @dev Independent random calls rarely produce this sequence.
     function borrowThenLiquidate(uint256 accountSeed, uint256 valueSeed, uint256 priceSeed) external {
         payAndClaimDeposit(accountSeed, valueSeed);
         borrowTokens(accountSeed, 0);
-        (uint256 price, ) = lend.getPrice();
-        _callLend(OPERATOR, abi.encodeCall(lend.forcePrice, ((price * (70 + (priceSeed % 25))) / 100)));
+        (uint256 price, ) = administration.getPrice();
+        _callLend(OPERATOR, abi.encodeCall(administration.forcePrice, ((price * (70 + (priceSeed % 25))) / 100)));
         liquidateDeposit(priceSeed, 0);
     }
 
@@ -102,7 +106,9 @@ contract LendHandler is LendOperatorHandler {
     /// @dev The call must change the pool balance and the debt of `account` by opposite amounts.
     function _callConserving(address sender, address account, bytes memory input) private returns (bool succeeded) {
         uint256 expectedAssets = token.balanceOf(address(lend)) + lend.getPosition(account).debt;
-        succeeded = bytes4(input) == lend.repay.selector ? _callLend(sender, input) : _callPausable(sender, input);
+        bool isDebtFreeRelease = bytes4(input) == lend.requestRelease.selector && lend.getPosition(account).debt == 0;
+        bool isPausable = bytes4(input) != lend.repay.selector && !isDebtFreeRelease;
+        succeeded = isPausable ? _callPausable(sender, input) : _callLend(sender, input);
         uint256 assets = token.balanceOf(address(lend)) + lend.getPosition(account).debt;
         require(assets == expectedAssets, "solvency: pool balance plus debt changed");
     }

@@ -1,8 +1,9 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {IExternalChain} from "../src/IExternalChain.sol";
 import {DolmenLend} from "../src/lend/DolmenLend.sol";
-import {DepositState, DepositView, MAX_POSITION_DEPOSITS, PayoutView, PositionView} from "../src/lend/LendTypes.sol";
+import {DepositState, DepositView, MAX_POSITION_DEPOSITS, PayoutStatus, PayoutView, PositionView} from "../src/lend/LendTypes.sol";
 import {ACCOUNT_COUNT, Payment, selectAccount} from "./LendEnvironment.sol";
 import {LendHandler} from "./LendHandler.sol";
 
@@ -61,12 +62,20 @@ contract LendInvariants {
             Payment memory payment = payments[index];
             if (payment.payoutCount == 0) continue;
             require(payment.payoutCount == 1 && payment.claimCount == 1, "seizure: payoutCount or claimCount is not 1");
-            PayoutView memory payout = _lend.getPayout(payment.outputId);
+            PayoutView memory payout = _handler.custody().getPayout(payment.outputId);
             require(payout.payeeValue + payout.surplusValue == payment.value, "seizure: the shares do not sum to the value");
             require(payout.deposit.state >= DepositState.RELEASED, "seizure: the deposit left its terminal state");
+            _checkOutcome(payment, payout.status);
             ++expectedCount;
         }
-        require(_lend.getPayoutCount() == expectedCount, "seizure: getPayoutCount differs from the successful calls");
+        require(_handler.custody().getPayoutCount() == expectedCount, "seizure: getPayoutCount differs from the calls");
+    }
+
+    function _checkOutcome(Payment memory payment, PayoutStatus status) private view {
+        IExternalChain.Status outputStatus = _handler.chain().getOutputById(payment.outputId).status;
+        if (outputStatus == IExternalChain.Status.UNSPENT) require(status <= PayoutStatus.PAYABLE, "outcome: not payable");
+        if (outputStatus != IExternalChain.Status.RECENTLY_SPENT) return;
+        require(status == (payment.isPaid ? PayoutStatus.PAID : PayoutStatus.STOLEN), "outcome: status differs from the spend");
     }
 
     function _isInPosition(Payment memory payment) private view returns (bool) {

@@ -9,6 +9,8 @@ import {ACCOUNT_COUNT, LendEnvironment, selectAccount} from "./LendEnvironment.s
 contract UpgradedLend is DolmenLend {
     bytes32 public appendedWord;
 
+    constructor(address custody) DolmenLend(custody) {}
+
     function migrateStorage(bytes32 word) external reinitializer(_getInitializedVersion() + 1) {
         appendedWord = word;
     }
@@ -26,43 +28,49 @@ abstract contract LendOperatorHandler is LendEnvironment {
     int256 public netFunding;
     bool internal _isPaused;
     mapping(bytes32 role => mapping(address account => bool)) private _isGranted;
-    address private _upgradedImplementation = CHEATCODES.deployCode("LendOperatorHandler.sol:UpgradedLend");
+    address private _upgradedImplementation =
+        CHEATCODES.deployCode("LendOperatorHandler.sol:UpgradedLend", abi.encode(_custodyModule));
 
     function setPrice(uint256 senderSeed, uint256 priceSeed) public {
-        _callRestricted(senderSeed, ADMIN, abi.encodeCall(lend.forcePrice, (1000e6 << (priceSeed % 7))));
-        (uint256 price, ) = lend.getPrice();
-        _callRestricted(senderSeed, PRICE_FEED, abi.encodeCall(lend.setPrice, (price)));
+        uint256 price = 1000e6 << (priceSeed % 7);
+        _callLend(OPERATOR, abi.encodeCall(administration.approveForcedPrice, (price)));
+        _callRestricted(senderSeed, ADMIN, abi.encodeCall(administration.forcePrice, (price)));
+        (price, ) = administration.getPrice();
+        _callRestricted(senderSeed, PRICE_FEED, abi.encodeCall(administration.setPrice, (price)));
     }
 
     function fundPool(uint256 senderSeed, uint48 amountSeed) public {
         uint256 amount = uint256(amountSeed) + 1;
-        if (_callRestricted(senderSeed, TREASURER, abi.encodeCall(lend.fundPool, (amount)))) netFunding += int256(amount);
+        bytes memory input = abi.encodeCall(administration.fundPool, (amount));
+        if (_callRestricted(senderSeed, TREASURER, input)) netFunding += int256(amount);
     }
 
     function withdrawPool(uint256 senderSeed, uint256 amountSeed) external {
         uint256 amount = amountSeed % (token.balanceOf(address(lend)) + 1);
-        bytes memory input = abi.encodeCall(lend.withdrawPool, (OPERATOR, amount));
+        bytes memory input = abi.encodeCall(administration.withdrawPool, (OPERATOR, amount));
         if (amount != 0 && _callRestricted(senderSeed, TREASURER, input)) netFunding -= int256(amount);
     }
 
     /// @dev It pauses for a quarter of the values of `pauseSeed`, so that most calls find the contract unpaused.
     function togglePause(uint256 senderSeed, uint256 pauseSeed) external {
         if (!_isPaused && pauseSeed % 4 != 1) return;
-        bytes memory input = abi.encodeCall(_isPaused ? lend.unpause : lend.pause, ());
+        bytes memory input = abi.encodeCall(_isPaused ? administration.unpause : administration.pause, ());
         if (_callRestricted(senderSeed, PAUSER, input)) _isPaused = !_isPaused;
     }
 
     function changeSettings(uint256 senderSeed, uint16 interestRateBps) external {
         bytes32 expectedHash = _hashLoanBook();
-        _callRestricted(senderSeed, ADMIN, abi.encodeCall(lend.setParameters, (_buildParameters(interestRateBps))));
-        _callRestricted(senderSeed, ADMIN, abi.encodeCall(lend.addCustodianKey, (CUSTODIAN_KEY)));
+        _callRestricted(senderSeed, ADMIN, abi.encodeCall(administration.setParameters, (_buildParameters(interestRateBps))));
+        _callRestricted(senderSeed, ADMIN, abi.encodeCall(administration.addCustodianKey, (CUSTODIAN_KEY)));
         require(_hashLoanBook() == expectedHash, "solvency: a new interest rate or key changed the loan book");
     }
 
     function toggleRole(uint256 senderSeed, uint256 roleSeed, uint256 accountSeed) external {
         bytes32 role = [ADMIN, PAUSER, PRICE_FEED, TREASURER, UPGRADER][roleSeed % 5];
         address account = selectAccount(accountSeed);
-        bytes memory input = abi.encodeCall(_isGranted[role][account] ? lend.revokeRole : lend.grantRole, (role, account));
+        bytes memory input = _isGranted[role][account]
+            ? abi.encodeCall(administration.revokeRole, (role, account))
+            : abi.encodeCall(administration.grantRole, (role, account));
         if (_callRestricted(senderSeed, ADMIN, input)) _isGranted[role][account] = !_isGranted[role][account];
     }
 
@@ -74,8 +82,7 @@ abstract contract LendOperatorHandler is LendEnvironment {
         }
         require(_hashLoanBook() == expectedBookHash, "upgrade: the loan book changed");
         require(_hashSettings() == expectedSettingsHash, "upgrade: the settings changed");
-        bytes memory initializer = abi.encodeCall(lend.initialize, (OPERATOR, token, CUSTODIAN_KEY, _buildParameters(0)));
-        require(!_callLend(OPERATOR, initializer), "upgrade: initialize succeeded again");
+        require(!_callLend(OPERATOR, _encodeInitializer()), "upgrade: initialize succeeded again");
     }
 
     /// @dev `input` must be valid, so that the call succeeds exactly if its sender has `role`.
@@ -86,15 +93,16 @@ abstract contract LendOperatorHandler is LendEnvironment {
     }
 
     function _hashLoanBook() private view returns (bytes32 hash) {
-        hash = keccak256(abi.encode(lend.listPayouts(0, type(uint256).max)));
+        hash = keccak256(abi.encode(custody.listPayouts(0, type(uint256).max), custody.listPayments(0, type(uint256).max)));
         for (uint256 index; index < ACCOUNT_COUNT; ++index) {
             hash = keccak256(abi.encode(hash, lend.getPosition(selectAccount(index))));
         }
     }
 
     function _hashSettings() private view returns (bytes32) {
-        (uint256 price, uint256 age) = lend.getPrice();
-        bytes memory depositScript = lend.getDepositScript(OPERATOR, lend.getKeyVersion());
-        return keccak256(abi.encode(lend.getToken(), lend.getParameters(), lend.paused(), price, age, depositScript));
+        (uint256 price, uint256 age) = administration.getPrice();
+        bytes memory script = lend.getDepositScript(OPERATOR, administration.getKeyVersion());
+        bool isPaused = lend.paused();
+        return keccak256(abi.encode(administration.getToken(), administration.getParameters(), isPaused, price, age, script));
     }
 }

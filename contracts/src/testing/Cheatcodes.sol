@@ -7,6 +7,7 @@ ICheatcodes constant CHEATCODES = ICheatcodes(address(uint160(uint256(keccak256(
 interface ICheatcodes {
     function allowCheatcodes(address account) external;
     function deployCode(string calldata artifactPath) external returns (address);
+    function deployCode(string calldata artifactPath, bytes calldata constructorArguments) external returns (address);
     function etch(address target, bytes calldata runtimeCode) external;
     function prank(address sender) external;
     function roll(uint256 blockNumber) external;
