@@ -91,3 +91,18 @@ groups:
         annotations:
           summary: The gas account needs native tokens.
           runbook: docs/custodian.md#monitoring
+
+      - alert: CustodianFeeWalletLow
+        expr: pinchain_custodian_fee_wallet_satoshis < 10 * pinchain_custodian_max_fee_satoshis
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The fee wallet cannot pay for ten children at the highest fee. Without it, payments wait out a rise of fees.
+          runbook: docs/custodian.md#fees
+
+      - alert: CustodianFeeLimitNear
+        expr: pinchain_custodian_daily_fees_satoshis > 0.8 * pinchain_custodian_daily_fee_limit_satoshis
+        labels: { severity: warning }
+        annotations:
+          summary: The children of the last 24 hours use over 80% of their limit. The contract's fee rate is probably too low.
+          runbook: docs/custodian.md#fees

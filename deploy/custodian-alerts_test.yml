@@ -21,6 +21,10 @@ tests:
       - { series: pinchain_custodian_external_tip_age_seconds, values: 3600x60 }
       - { series: pinchain_custodian_max_external_tip_age_seconds, values: 9000x60 }
       - { series: pinchain_custodian_gas_balance, values: 1x60 }
+      - { series: pinchain_custodian_fee_wallet_satoshis, values: 1000000x60 }
+      - { series: pinchain_custodian_max_fee_satoshis, values: 50000x60 }
+      - { series: pinchain_custodian_daily_fees_satoshis, values: 0x60 }
+      - { series: pinchain_custodian_daily_fee_limit_satoshis, values: 5000000x60 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 14m, exp_samples: [] }
 
@@ -43,6 +47,10 @@ tests:
       - { series: pinchain_custodian_external_tip_age_seconds, values: 9001x60 }
       - { series: pinchain_custodian_max_external_tip_age_seconds, values: 9000x60 }
       - { series: pinchain_custodian_gas_balance, values: 0x60 }
+      - { series: pinchain_custodian_fee_wallet_satoshis, values: 0x60 }
+      - { series: pinchain_custodian_max_fee_satoshis, values: 50000x60 }
+      - { series: pinchain_custodian_daily_fees_satoshis, values: 4500000x60 }
+      - { series: pinchain_custodian_daily_fee_limit_satoshis, values: 5000000x60 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 14m
@@ -59,3 +67,5 @@ tests:
           - { labels: '{alertname="CustodianDepositStolen"}', value: 1 }
           - { labels: '{alertname="CustodianStatusStale"}', value: 1 }
           - { labels: '{alertname="CustodianContractOutdated"}', value: 1 }
+          - { labels: '{alertname="CustodianFeeWalletLow"}', value: 1 }
+          - { labels: '{alertname="CustodianFeeLimitNear"}', value: 1 }

@@ -12,6 +12,9 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/finality"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
 
 func TestDepositIsClaimedWhenDeepRegisteredAndUnpaused(t *testing.T) {
@@ -49,8 +52,8 @@ func TestCoinbaseDepositIsClaimedWhenMatureAndPaid(t *testing.T) {
 	f.runRounds()
 	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 	f.MineBlocks(1) // An anchor spends the coinbase output that has just matured.
-	f.AnchorHead()
-	f.requireRelease(outpoint, firstFee)
+	f.anchorAnnouncements()
+	f.requirePayment(outpoint)
 }
 
 func TestReorgIsAuditedUntilTheDepositIsRestored(t *testing.T) {
@@ -75,44 +78,48 @@ func TestReorgIsAuditedUntilTheDepositIsRestored(t *testing.T) {
 	}
 }
 
-func TestReleaseIsPaidWhenSuperfinalAndReplacedUntilMined(t *testing.T) {
-	f := newFixture(t)
-	f.custodian.Fees.MaxFee = 1000
+func TestReleaseIsSignedOnceWhenSuperfinalAndSentAgainInEachBlock(t *testing.T) {
+	f, signatureCount := newFixture(t), 0
+	f.config.SingleKeys = []keystore.Store{newApprovingSigner(f.config.Key, func(wire.OutPoint) error { signatureCount++; return nil })}
+	f.restartCustodian()
 	_, outpoint := f.releaseDeposit()
 	f.MineBlocks(12)
 	require.Empty(t, f.runRounds())
 	f.AnchorHead()
-	first := f.requireRelease(outpoint, firstFee)
-	for index, expectedFee := range []int64{2 * firstFee, 1000, 1000} {
-		f.MineBlocks((index+1)*resendBlocks - 1)
-		require.Empty(t, f.runRounds())
+	payment := f.requirePayment(outpoint)
+	require.Equal(t, []*wire.TxOut{wire.NewTxOut(coin-releaseCost, payeeScript), anchorOutput}, payment.TxOut)
+	for range 2 * childIntervalBlocks {
+		f.rebroadcasts = nil
 		f.MineBlocks(1)
-		f.requireRelease(outpoint, expectedFee)
+		require.Empty(t, f.runRounds())
+		require.Equal(t, []*wire.MsgTx{payment}, f.rebroadcasts)
 	}
-	f.MineBlocks(maxRetryBlocks, first)
-	require.Empty(t, f.runRounds())
+	f.restartWithState()
+	require.Equal(t, payment, f.requirePayment(outpoint))
+	require.Equal(t, 1, signatureCount)
+	f.rebroadcasts = nil
+	f.MineBlocks(1, payment)
+	require.Empty(t, append(f.runRounds(), f.rebroadcasts...))
 }
 
 // liquidateDeposit creates a superfinal payout of the borrower's one coin, with a surplus of 0.15.
 func (f *fixture) liquidateDeposit(outpoint wire.OutPoint) {
-	f.liquidateDepositTo(outpoint, payeeScript)
-}
-
-func (f *fixture) liquidateDepositTo(outpoint wire.OutPoint, script []byte) {
 	ctx := f.t.Context()
 	f.requireSuccess(f.borrower.Borrow(ctx, lend.NewAmount(34_000)))
 	f.requireSuccess(f.operator.SetPrice(ctx, lend.NewAmount(42_000)))
 	f.requireSuccess(f.operator.MintTokens(ctx, f.operator.Address(), lend.NewAmount(34_000)))
-	f.requireSuccess(f.operator.Liquidate(ctx, bitcoin.NewOutputID(outpoint), lend.NewAmount(34_000), script))
-	f.AnchorHead()
+	f.requireSuccess(f.operator.Liquidate(ctx, bitcoin.NewOutputID(outpoint), lend.NewAmount(34_000), payeeScript))
+	f.anchorAnnouncements()
 }
 
 func TestLiquidationPaysTheSurplusWhichIsThenClaimed(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
 	f.liquidateDeposit(outpoint)
-	payment := f.requirePayment(outpoint,
-		wire.NewTxOut(0.85*coin-firstFee, payeeScript), wire.NewTxOut(0.15*coin, f.scheme.BuildOutputScript(f.borrower.Address())))
+	payment := f.requirePayment(outpoint)
+	require.Equal(t, []*wire.TxOut{
+		wire.NewTxOut(0.85*coin-releaseCost-5*43, payeeScript), wire.NewTxOut(0.15*coin, f.scheme.BuildOutputScript(f.borrower.Address())), anchorOutput,
+	}, payment.TxOut)
 	f.MineBlocks(lend.MinConfirmations, payment)
 	require.Empty(t, f.runRounds())
 	f.requireState(lend.DepositCredited, wire.OutPoint{Hash: payment.TxHash(), Index: 1})
@@ -126,12 +133,12 @@ func TestPayoutOfAnOrphanedDepositIsPaidWhenItReturns(t *testing.T) {
 	f.AnchorHead()
 	require.Empty(t, f.runRounds())
 	f.MineBlocks(1, transaction)
-	f.requireRelease(outpoint, firstFee)
+	f.requirePayment(outpoint)
 }
 
 func TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt(t *testing.T) {
 	for name, editFile := range map[string]func(f *fixture, path string) error{
-		"current state": func(f *fixture, _ string) error { return f.custodian.state.save(f.config.Directory) },
+		"current state": func(f *fixture, _ string) error { return f.custodian.saveState() },
 		"old state":     func(*fixture, string) error { return nil },
 		"lost state":    func(_ *fixture, path string) error { return os.RemoveAll(path) },
 		"damaged state": func(_ *fixture, path string) error { return os.Truncate(path, 200) },
@@ -139,17 +146,26 @@ func TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			restartCustodian := func() {
-				require.NoError(t, editFile(f, filepath.Join(f.config.Directory, stateFileName)))
+				require.NoError(t, editFile(f, filepath.Join(f.config.Directory, finality.StateFileName)))
 				f.restartCustodian()
 			}
 			_, outpoint := f.releaseDeposit()
-			require.NoError(t, f.custodian.state.save(f.config.Directory))
+			announcementHeight := f.GetHeadPayload().Height
+			require.NoError(t, f.custodian.saveState())
 			f.AnchorHead()
+			// A custodian without the signed payment announces it again.
+			requirePayment := func() *wire.MsgTx {
+				if payouts := f.custodian.state.Payouts; len(payouts) == 0 || payouts[0].AnnouncementBlock.Height > announcementHeight {
+					f.anchorAnnouncements()
+				}
+				return f.requirePayment(outpoint)
+			}
 			for range 2 {
-				f.requireRelease(outpoint, firstFee)
+				first := requirePayment()
 				restartCustodian()
+				require.Equal(t, first, requirePayment())
 				fork := f.Pin
-				f.MineBlocks(12, f.requireRelease(outpoint, firstFee))
+				f.MineBlocks(12, first)
 				require.Empty(t, f.runRounds())
 				restartCustodian()
 				require.Empty(t, f.runRounds())
@@ -162,7 +178,7 @@ func TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt(t *testing.T) {
 
 func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.custodian.state.save(f.config.Directory))
+	require.NoError(t, f.custodian.saveState())
 	f.writeAccounts("\n0x1234\n")
 	for expectedError, edit := range map[string]func(*Config){
 		"accounts.txt:2: invalid address": func(*Config) {},
@@ -170,10 +186,38 @@ func TestInvalidConfigurationNamesItsCause(t *testing.T) {
 		"minimum fee rate is 0":           func(c *Config) { c.Fees.MinFeeRate = 0 },
 		"maximum fee is -1":               func(c *Config) { c.Fees.MaxFee = -1 },
 		"not among the deployment's":      func(c *Config) { c.Key, _ = btcec.PrivKeyFromBytes([]byte{1}) },
-		"belongs to contract":             func(c *Config) { c.Deployment.Lend[0]++ },
+		"is in a quorum of key version 1": func(c *Config) {
+			keys := lendtest.DeriveKeys(0)
+			c.Key, c.Deployment.CustodianKeys = keys.Cold[0], append(c.Deployment.CustodianKeys[:1:1], keys.Set.Encode())
+		},
+		"belongs to contract": func(c *Config) { c.Deployment.Lend[0]++ },
 	} {
 		config := f.config
 		edit(&config)
 		require.ErrorContains(t, Run(t.Context(), config), expectedError)
+	}
+}
+
+func TestSuccessorIsPaidOnlyAfterItsMigrationIsMined(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	newScheme := f.addKey()
+	f.restartCustodian()
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), migrationFee))
+	f.anchorAnnouncements()
+	migration := f.requirePayment(outpoint)
+	require.Equal(t, []*wire.TxOut{wire.NewTxOut(coin-migrationFee, newScheme.BuildOutputScript(f.borrower.Address())), anchorOutput}, migration.TxOut)
+	successor := wire.OutPoint{Hash: migration.TxHash()}
+	f.requestRelease(successor)
+	f.anchorAnnouncements()
+	for range 2 {
+		require.Empty(t, f.runRounds())
+		fork := f.Pin
+		f.MineBlocks(1, migration)
+		f.MineBlocks(1, f.requirePayment(successor))
+		require.Empty(t, f.runRounds())
+		f.requirePayoutStatus(lend.PayoutPaid, successor)
+		f.reorganizeChain(fork)
+		require.Equal(t, migration, f.requirePayment(outpoint))
 	}
 }

@@ -167,10 +167,11 @@ func (c *custodian) checkContractVersion(ctx context.Context, s session) error {
 	if c.hasCurrentContract {
 		return nil
 	}
-	for _, reader := range []*lend.Reader{s.lend.Reader, s.lend.NewVerifiedReader()} {
-		if err := reader.CheckProgramVersion(ctx); err != nil {
-			return err
-		}
+	if read := c.status.contract; read != nil && read.version < lend.ContractVersion {
+		return lend.CheckVersion(read.version) // That costs no gas.
+	}
+	if err := s.lend.NewVerifiedReader().CheckProgramVersion(ctx); err != nil {
+		return err
 	}
 	c.hasCurrentContract = true
 	return nil

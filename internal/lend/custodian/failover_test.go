@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
 
 // pausingNode times out in BalanceAt. If pausesAtTimeout is set, so does every later request.
@@ -110,7 +111,7 @@ func TestTaskThatFailsWithoutATimeoutSkipsNoLaterTask(t *testing.T) {
 func TestTimeoutOfASignerCausesNoProbeOfTheNode(t *testing.T) {
 	f, signCount, dialCount := newFixture(t), 0, 0
 	_, outpoint := f.creditDeposit()
-	f.config.Signers = []Signer{newApprovingSigner(f.config.Key, func(wire.OutPoint) error { signCount++; return context.DeadlineExceeded })}
+	f.config.SingleKeys = []keystore.Store{newApprovingSigner(f.config.Key, func(wire.OutPoint) error { signCount++; return context.DeadlineExceeded })}
 	f.config.Dial = func(context.Context, string) (Node, error) { dialCount++; return f.Node, nil }
 	f.restartCustodian()
 	f.liquidateDeposit(outpoint)

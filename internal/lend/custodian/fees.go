@@ -144,7 +144,10 @@ func (c *custodian) raiseFees(ctx context.Context, s session) (lastErr error) {
 			if err := c.raiseFee(ctx, s, r, index); err != nil {
 				return fmt.Errorf("payout %d: %w", index, err)
 			}
-			p.Relay.checkedHeight = height
+			// The chain reader's pool is bounded, so it may have dropped a payment that gets no child.
+			if p.Relay.checkedHeight = height; p.Relay.err != nil && (int(height)+index)%lend.OverdueBlocks == 0 {
+				c.reportFailure(ctx, "relay a payment", c.broadcastPackage(p))
+			}
 		}
 		if p.Relay.err != nil {
 			lastErr = fmt.Errorf("payout %d: %w", index, p.Relay.err)
@@ -162,7 +165,9 @@ func (c *custodian) raiseFee(ctx context.Context, s session, r *feeRound, index 
 		coin = c.state.FeeWallet.Coins[p.Relay.Child.TxIn[walletInputIndex].PreviousOutPoint]
 	}
 	if p.Relay.err = nil; fee == p.Relay.ChildFee && (coin != nil || fee == 0) {
-		c.resendPackage(p, isDue)
+		if isDue {
+			c.resendPackage(p)
+		}
 		return nil
 	}
 	isFree := len(r.freeCoins) > 0 && (coin == nil || coin.Value < fee+lend.MinOutputValue)
@@ -172,7 +177,6 @@ func (c *custodian) raiseFee(ctx context.Context, s session, r *feeRound, index 
 	if coin == nil || coin.Value < fee+lend.MinOutputValue {
 		p.Relay.err = fmt.Errorf("its child needs a free, mined coin of %d satoshis at %s",
 			fee+lend.MinOutputValue, lend.FormatScript(c.getWalletScript(), c.Network.ExternalParams))
-		c.resendPackage(p, isDue)
 		return nil
 	}
 	// No fee gets the payment of an orphaned deposit mined, and only a receipt tells that it is not orphaned.
@@ -183,7 +187,6 @@ func (c *custodian) raiseFee(ctx context.Context, s session, r *feeRound, index 
 		return nil
 	}
 	if p.Relay.err = c.feeLedger.Charge(time.Now(), p.Txid, uint64(fee)); p.Relay.err != nil {
-		c.resendPackage(p, isDue)
 		return nil
 	}
 	if isFree {
@@ -191,18 +194,16 @@ func (c *custodian) raiseFee(ctx context.Context, s session, r *feeRound, index 
 	}
 	p.Relay.Child, p.Relay.ChildFee, c.hasUnsavedFees = c.buildChild(p.Payment.Transaction, coin, fee), fee, true
 	p.Relay.ChildCount++
-	c.resendPackage(p, true)
+	c.resendPackage(p)
 	c.status.sentChildCount++
 	c.Logger.Info("sent a child", "payment", p.Txid.String(), "txid", p.Relay.Child.TxHash().String(), "fee", fee)
 	return nil
 }
 
-// resendPackage does nothing unless isDue. It also reaches the payments that the chain reader's bounded pool has dropped.
-func (c *custodian) resendPackage(p *payout, isDue bool) {
-	if isDue {
-		p.Relay.ChildHeight = c.state.Cursor.Height + bitcoin.Height(min(childIntervalBlocks*(p.Relay.ChildCount+1), maxRetryBlocks))
-		p.Relay.err = errors.Join(p.Relay.err, c.broadcastPackage(p))
-	}
+// resendPackage also schedules the next child.
+func (c *custodian) resendPackage(p *payout) {
+	p.Relay.ChildHeight = c.state.Cursor.Height + bitcoin.Height(min(childIntervalBlocks*(p.Relay.ChildCount+1), maxRetryBlocks))
+	p.Relay.err = c.broadcastPackage(p)
 }
 
 // getVerifiedStatus records one page of payouts from index on, unless this round has recorded that payout.

@@ -20,16 +20,20 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/finality"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
 
 const (
-	coin     = 100_000_000
-	firstFee = 2 * paymentVirtualBytes
+	coin = 100_000_000
+	// releaseCost is the fee and the anchor of a release of a single key's deposit, at the contract's initial 5 satoshis for each virtual byte.
+	releaseCost  = 5*132 + lend.AnchorValue
+	migrationFee = 600
 )
 
 var (
 	payeeScript    = append([]byte{0, 20}, bytes.Repeat([]byte{7}, 20)...)
+	anchorOutput   = wire.NewTxOut(lend.AnchorValue, txscript.PayToAnchorScript)
 	attackerScript = append([]byte{0, 20}, bytes.Repeat([]byte{8}, 20)...)
 )
 
@@ -41,22 +45,17 @@ type fixture struct {
 	operator, borrower *lend.Client
 	scheme             lend.DepositScheme
 	chain              *readertest.Fixture
+	signerChains       []*readertest.Fixture
 	// nodeByURL initially holds only the honest node.
-	nodeByURL    map[string]Node
-	config       Config
-	custodian    *custodian
-	rebroadcasts []*wire.MsgTx
+	nodeByURL        map[string]Node
+	config           Config
+	custodian        *custodian
+	defaultTimeSlice time.Duration
+	// children and rebroadcasts collect what runRounds does not return.
+	children, rebroadcasts []*wire.MsgTx
 }
 
 func newFixture(t *testing.T) *fixture { return newVersionFixture(t, lend.Deploy) }
-
-// runOnEachVersion runs test on the contract of release 0.1.0 and on the current one.
-func runOnEachVersion(t *testing.T, test func(*testing.T, *fixture)) {
-	t.Parallel()
-	for name, deploy := range lendtest.DeployerByVersion {
-		t.Run(name, func(t *testing.T) { test(t, newVersionFixture(t, deploy)) })
-	}
-}
 
 func newVersionFixture(t *testing.T, deploy lendtest.Deployer) *fixture {
 	t.Parallel()
@@ -71,14 +70,19 @@ func newVersionFixture(t *testing.T, deploy lendtest.Deployer) *fixture {
 	require.NoError(t, err)
 	f.nodeByURL = map[string]Node{"honest": f.Node}
 	f.config = Config{
-		Network: f.Network, Deployment: deployment, Key: key, RPCURLs: []string{"honest"},
-		Dial:         func(_ context.Context, url string) (Node, error) { return f.nodeByURL[url], nil },
-		AccountsPath: filepath.Join(t.TempDir(), "accounts.txt"), Directory: t.TempDir(),
-		TrustCheckpoint: f.Verifier().TrustCheckpoint, Fees: DefaultFeePolicy(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Config: f.newServiceConfig(deployment), Key: key, AccountsPath: filepath.Join(t.TempDir(), "accounts.txt"), Fees: DefaultFeePolicy(),
+		Dial: func(_ context.Context, url string) (Node, error) { return f.nodeByURL[url], nil },
 	}
 	f.writeAccounts(f.borrower.Address().Hex())
 	f.restartCustodian()
 	return f
+}
+
+func (f *fixture) newServiceConfig(deployment lend.Deployment) finality.Config {
+	return finality.Config{
+		Network: f.Network, Deployment: deployment, RPCURLs: []string{"honest"}, Directory: f.t.TempDir(),
+		TrustCheckpoint: f.Verifier().TrustCheckpoint, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+	}
 }
 
 func (f *fixture) writeAccounts(content string) {
@@ -92,7 +96,7 @@ func (f *fixture) restartCustodian() {
 	var err error
 	f.custodian, err = newCustodian(f.config)
 	require.NoError(f.t, err)
-	f.custodian.timeSlice = time.Hour // On the real clock, a busy machine would end rounds early.
+	f.defaultTimeSlice, f.custodian.timeSlice = f.custodian.timeSlice, time.Hour // On the real clock, a busy machine would end rounds early.
 }
 
 // replaceDisk restarts the custodian without its state file.
@@ -108,17 +112,37 @@ func (f *fixture) requirePayoutStatus(expected lend.PayoutStatus, outpoint wire.
 	require.Equal(f.t, expected, lend.PayoutStatus(view.Status))
 }
 
-// runRounds runs one round for each node, with the external tip pin_lag above the pin, and returns
-// the payments that the custodian sent. It appends the rebroadcasts, which follow those in a round, to f.rebroadcasts.
+// runRounds runs one round for each node, with the external tip pin_lag above the pin, and returns the payments that
+// the custodian sent. It appends the new children to f.children, and all other transactions to f.rebroadcasts.
 func (f *fixture) runRounds() (payments []*wire.MsgTx) {
-	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
+	tip := f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag))
+	f.chain.SetTip(tip)
+	for _, chain := range f.signerChains {
+		chain.SetTip(tip)
+	}
 	for range f.config.RPCURLs {
-		previousCount := f.custodian.status.sentPaymentCount
+		previous := f.custodian.status
 		require.NoError(f.t, f.custodian.runRound(f.t.Context()))
-		transactions, sentCount := f.chain.TakeTransactions(), f.custodian.status.sentPaymentCount-previousCount
-		payments, f.rebroadcasts = append(payments, transactions[:sentCount]...), append(f.rebroadcasts, transactions[sentCount:]...)
+		paymentCount, childCount := f.custodian.status.sentPaymentCount-previous.sentPaymentCount, f.custodian.status.sentChildCount-previous.sentChildCount
+		for _, transaction := range f.chain.TakeTransactions() {
+			switch isChild := len(transaction.TxIn) > 1; {
+			case !isChild && paymentCount > 0:
+				payments, paymentCount = append(payments, transaction), paymentCount-1
+			case isChild && childCount > 0:
+				f.children, childCount = append(f.children, transaction), childCount-1
+			default:
+				f.rebroadcasts = append(f.rebroadcasts, transaction)
+			}
+		}
 	}
 	return payments
+}
+
+// anchorAnnouncements has the custodian announce the new payouts, and makes that superfinal.
+func (f *fixture) anchorAnnouncements() {
+	f.t.Helper()
+	require.Empty(f.t, f.runRounds(), "the announcement is not superfinal")
+	f.AnchorHead()
 }
 
 // mineDeposit pays value to the deposit address of owner.
@@ -136,10 +160,16 @@ func (f *fixture) creditDeposit() (*wire.MsgTx, wire.OutPoint) {
 	return transaction, outpoint
 }
 
+// releaseDeposit creates a payout, which the custodian announces.
 func (f *fixture) releaseDeposit() (*wire.MsgTx, wire.OutPoint) {
 	transaction, outpoint := f.creditDeposit()
-	f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
+	f.requestRelease(outpoint)
+	require.Empty(f.t, f.runRounds())
 	return transaction, outpoint
+}
+
+func (f *fixture) requestRelease(outpoint wire.OutPoint) {
+	f.requireSuccess(f.borrower.RequestRelease(f.t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 }
 
 // reorganizeChain pins a longer branch of empty blocks from fork.
@@ -160,23 +190,17 @@ func (f *fixture) requireState(expected lend.DepositState, outpoint wire.OutPoin
 	require.Equal(f.t, expected, lend.DepositState(deposit.State))
 }
 
-// requirePayment requires that the next rounds send one valid spend of the borrower's outpoint.
-func (f *fixture) requirePayment(outpoint wire.OutPoint, expectedOutputs ...*wire.TxOut) *wire.MsgTx {
+// requirePayment requires that the next rounds send the contract's payment of the borrower's outpoint, with a valid witness.
+func (f *fixture) requirePayment(outpoint wire.OutPoint) *wire.MsgTx {
 	f.t.Helper()
 	transactions := f.runRounds()
 	require.Len(f.t, transactions, 1)
-	payment, script := transactions[0], f.scheme.BuildOutputScript(f.borrower.Address())
-	require.Len(f.t, payment.TxIn, 1)
-	require.Equal(f.t, outpoint, payment.TxIn[0].PreviousOutPoint)
-	require.Equal(f.t, expectedOutputs, payment.TxOut)
-	fetcher := txscript.NewCannedPrevOutputFetcher(script, coin)
-	engine, err := txscript.NewEngine(script, payment, 0, txscript.StandardVerifyFlags, nil, txscript.NewTxSigHashes(payment, fetcher), coin, fetcher)
+	expected, err := f.borrower.GetPaymentTransaction(f.t.Context(), bitcoin.NewOutputID(outpoint))
 	require.NoError(f.t, err)
-	require.NoError(f.t, engine.Execute())
-	return payment
-}
-
-func (f *fixture) requireRelease(outpoint wire.OutPoint, expectedFee int64) *wire.MsgTx {
-	f.t.Helper()
-	return f.requirePayment(outpoint, wire.NewTxOut(coin-expectedFee, payeeScript))
+	require.Equal(f.t, expected.TxHash(), transactions[0].TxHash())
+	deposit, err := f.borrower.GetDeposit(f.t.Context(), outpoint)
+	require.NoError(f.t, err)
+	script := f.custodian.schemes[deposit.KeyVersion].BuildOutputScript(f.borrower.Address())
+	require.NoError(f.t, lendtest.VerifyInput(transactions[0], 0, wire.NewTxOut(int64(deposit.Value), script)))
+	return transactions[0]
 }

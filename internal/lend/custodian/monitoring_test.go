@@ -11,11 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/psbt/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
 
 // listProblemNames omits the stale pin: the test chain's time is not the clock's.
@@ -33,7 +34,7 @@ func (f *fixture) listProblemNames(delay time.Duration) (names []string) {
 
 func TestRefusingSignerMakesThePayoutOverdueUntilItSigns(t *testing.T) {
 	f := newFixture(t)
-	f.config.Signers = []Signer{{f.config.Key.PubKey(), func(context.Context, *psbt.Packet) (*psbt.Packet, error) { return nil, errors.ErrUnsupported }}}
+	f.config.SingleKeys = []keystore.Store{newApprovingSigner(f.config.Key, func(wire.OutPoint) error { return errors.ErrUnsupported })}
 	f.restartCustodian()
 	_, outpoint := f.releaseDeposit()
 	f.AnchorHead()
@@ -43,9 +44,10 @@ func TestRefusingSignerMakesThePayoutOverdueUntilItSigns(t *testing.T) {
 	require.Empty(t, append(f.runRounds(), f.runRounds()...))
 	require.Equal(t, []string{"cannot send payments", "stale external tip", "overdue payouts"}, f.listProblemNames(2*maxTaskFailureTime))
 
-	f.config.Signers = nil
+	f.config.SingleKeys = nil
 	f.replaceDisk()
-	payment := f.requireRelease(outpoint, firstFee)
+	f.anchorAnnouncements()
+	payment := f.requirePayment(outpoint)
 	require.Contains(t, f.listProblemNames(0), "overdue payouts")
 	f.MineBlocks(1, payment)
 	f.runRounds()

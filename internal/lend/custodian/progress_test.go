@@ -13,21 +13,24 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
 
+var signerKey, signerPublicKey = btcec.PrivKeyFromBytes([]byte{1})
+
 // addKey adds signerKey as version 1. The custodian learns of it at its next start.
 func (f *fixture) addKey() lend.DepositScheme {
-	f.requireSuccess(f.operator.AddCustodianKey(f.t.Context(), signerPublicKey))
+	f.requireSuccess(f.operator.AddCustodianKey(f.t.Context(), lend.NewSingleKeySet(signerPublicKey)))
 	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, signerPublicKey.SerializeCompressed())
-	f.config.Signers = []Signer{NewKeySigner(signerKey)}
+	f.config.SingleKeys = []keystore.Store{keystore.NewMemoryStore(signerKey)}
 	scheme := f.scheme
 	scheme.KeyVersion, scheme.Keys = 1, lend.NewSingleKeySet(signerPublicKey)
 	return scheme
 }
 
 func (f *fixture) restartWithState() {
-	require.NoError(f.t, f.custodian.state.save(f.config.Directory))
+	require.NoError(f.t, f.custodian.saveState())
 	f.restartCustodian()
 }
 
@@ -45,7 +48,7 @@ func TestRegistrationAfterARestartNeedsNoPrunedHeaders(t *testing.T) {
 	f.writeAccounts(f.borrower.Address().Hex() + "\n" + f.operator.Address().Hex())
 	_, outpoint := f.releaseDeposit()
 	f.AnchorHead()
-	f.requireRelease(outpoint, firstFee)
+	f.requirePayment(outpoint)
 }
 
 func TestDepositsToANewKeyAreClaimedHoweverLateTheCustodianLearnsOfIt(t *testing.T) {
@@ -66,7 +69,7 @@ func TestLongSpentDepositIsNotRetried(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.releaseDeposit()
 	f.AnchorHead()
-	f.MineBlocks(lendtest.SpentWindow+1, f.requireRelease(outpoint, firstFee))
+	f.MineBlocks(lendtest.SpentWindow+1, f.requirePayment(outpoint))
 	f.replaceDisk()
 	f.runRounds()
 	require.Empty(t, f.custodian.state.Deposits, "after a loss of the state")
@@ -89,7 +92,7 @@ func TestPayoutThatTheSignerDoesNotApproveDelaysNoOtherForLong(t *testing.T) {
 			}
 			_, small := f.releaseDeposit()
 			var requests []wire.OutPoint
-			f.config.Signers = []Signer{newApprovingSigner(f.config.Key, func(outpoint wire.OutPoint) error {
+			f.config.SingleKeys = []keystore.Store{newApprovingSigner(f.config.Key, func(outpoint wire.OutPoint) error {
 				if requests = append(requests, outpoint); outpoint == small {
 					return nil
 				}
@@ -99,17 +102,17 @@ func TestPayoutThatTheSignerDoesNotApproveDelaysNoOtherForLong(t *testing.T) {
 			f.restartWithState()
 			f.AnchorHead()
 			require.Empty(t, f.runRounds())
-			f.requireRelease(small, firstFee)
+			f.requirePayment(small)
 			require.Equal(t, small, requests[1])
 		})
 	}
 }
 
-func newApprovingSigner(key *btcec.PrivateKey, checkApproval func(wire.OutPoint) error) Signer {
-	return Signer{key.PubKey(), func(ctx context.Context, packet *psbt.Packet) (*psbt.Packet, error) {
+func newApprovingSigner(key *btcec.PrivateKey, checkApproval func(wire.OutPoint) error) keystore.Store {
+	return keystore.Store{PublicKey: key.PubKey(), SignPSBT: func(ctx context.Context, packet *psbt.Packet) (*psbt.Packet, error) {
 		if err := checkApproval(packet.UnsignedTx.TxIn[0].PreviousOutPoint); err != nil {
 			return nil, err
 		}
-		return NewKeySigner(key).SignPSBT(ctx, packet)
+		return keystore.NewMemoryStore(key).SignPSBT(ctx, packet)
 	}}
 }

@@ -17,48 +17,48 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
 )
 
-// recordPayouts runs the rounds in which the custodian gives up on old headers and receipts.
-func (f *fixture) recordPayouts() {
+// renewAnnouncements runs the rounds in which the custodian gives up on old announcements, and makes the new ones superfinal.
+func (f *fixture) renewAnnouncements() {
 	f.t.Helper()
-	for range 4 {
+	for range 3 {
 		require.Empty(f.t, f.runRounds(), "the new receipt is not superfinal")
+		f.MineBlocks(1)
 	}
+	require.Empty(f.t, f.runRounds())
 	height := f.GetHeadPayload().Height
 	require.Empty(f.t, f.runRounds())
-	require.Equal(f.t, height, f.GetHeadPayload().Height, "the payouts are recorded once")
+	require.Equal(f.t, height, f.GetHeadPayload().Height, "the payments are announced once")
+	f.AnchorHead()
 }
 
 // trustHead restarts the custodian with the head as its trusted block.
 func (f *fixture) trustHead() {
 	head := f.Chain.Head().Load()
 	f.config.TrustedBlock = protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
-	require.NoError(f.t, f.custodian.state.save(f.config.Directory))
+	require.NoError(f.t, f.custodian.saveState())
 	f.restartCustodian()
 }
 
 func TestCustodianWithItsKeyAndATrustedBlockPaysThroughAPrunedNode(t *testing.T) {
-	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
-		_, paid := f.releaseDeposit()
-		f.AnchorHead()
-		f.MineBlocks(lendtest.SpentWindow+1, f.requireRelease(paid, firstFee))
-		_, unpaid := f.releaseDeposit()
-		f.AnchorHead()
-		f.PruneHistory()
-		f.replaceDisk()
-		f.trustHead()
-		f.recordPayouts()
-		f.AnchorHead()
-		f.MineBlocks(1, f.requireRelease(unpaid, firstFee))
+	f := newFixture(t)
+	_, paid := f.releaseDeposit()
+	f.AnchorHead()
+	f.MineBlocks(lendtest.SpentWindow+1, f.requirePayment(paid))
+	_, unpaid := f.releaseDeposit()
+	f.AnchorHead()
+	f.PruneHistory()
+	f.replaceDisk()
+	f.trustHead()
+	f.renewAnnouncements()
+	f.MineBlocks(1, f.requirePayment(unpaid))
 
-		_, later := f.releaseDeposit()
-		f.AnchorHead()
-		f.requireRelease(later, firstFee)
-	})
+	_, later := f.releaseDeposit()
+	f.AnchorHead()
+	f.requirePayment(later)
 }
 
 func TestRunningCustodianPaysAfterTheHeadersBetweenTwoAnchorsArePruned(t *testing.T) {
@@ -85,9 +85,7 @@ func TestRunningCustodianPaysAfterTheHeadersBetweenTwoAnchorsArePruned(t *testin
 				f.reorganizeChain(fork)
 			}
 			f.AnchorHead()
-			f.recordPayouts()
-			f.AnchorHead()
-			f.requireRelease(outpoint, firstFee)
+			f.requirePayment(outpoint)
 		})
 	}
 }
@@ -102,8 +100,8 @@ func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
 	f.useNodes(lyingNode{editPayout: func(view *contracts.PayoutView) {
 		view.Status, view.LocalHeight = uint8(lend.PayoutPayable), 1
 	}}, "liar")
-	f.recordPayouts()
-	require.Empty(t, f.custodian.verifier.Pending, "the second anchor is skipped")
+	require.Empty(t, f.runRounds())
+	require.Empty(t, f.custodian.tracker.Pending, "the second anchor is skipped")
 
 	f.AnchorHead()
 	// The new anchor lacks one confirmation at this tip.
@@ -111,12 +109,12 @@ func TestSkippedAnchorLetsNoLyingNodeCauseAnEarlyPayment(t *testing.T) {
 	for range 4 {
 		require.NoError(t, f.custodian.runRound(t.Context()))
 	}
-	require.Len(t, f.custodian.verifier.Pending, 1)
+	require.Len(t, f.custodian.tracker.Pending, 1)
 	require.Empty(t, f.chain.TakeTransactions())
-	f.requireRelease(outpoint, firstFee)
+	f.requirePayment(outpoint)
 }
 
-func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
+func TestPayoutsAreAnnouncedAgainIfTheirAnnouncementIsPruned(t *testing.T) {
 	const payoutCount = lend.PayoutPageLength + 1
 	f := newFixture(t)
 	deposits := f.External.NewPayment(f.Pin)
@@ -130,99 +128,63 @@ func TestPayoutsAreRecordedAgainIfTheirRecordIsPruned(t *testing.T) {
 		f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, outpoint))
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), payeeScript))
 	}
+	f.anchorAnnouncements()
 	for range 2 {
-		f.AnchorHead()
 		f.PruneHistory()
 		f.trustHead()
-		f.recordPayouts()
-		f.MineBlocks(1)
+		f.renewAnnouncements()
 	}
-	f.AnchorHead()
 	require.Len(t, f.runRounds(), payoutCount)
 }
 
-// uncertifiedNode has lost the certificates of all old blocks.
-type uncertifiedNode struct{ Node }
-
-func (uncertifiedNode) GetVerifiedReceipt(context.Context, common.Hash) (*types.Receipt, error) {
-	return nil, errkind.ErrUnavailable
-}
-
-func TestPayoutIsPaidAlthoughNoNodeCanProveItsReceipt(t *testing.T) {
-	f := newFixture(t)
-	_, outpoint := f.releaseDeposit()
-	f.AnchorHead()
-	f.nodeByURL["honest"] = uncertifiedNode{f.Node}
-	f.recordPayouts()
-	f.AnchorHead()
-	f.requireRelease(outpoint, firstFee)
-}
-
 func TestDepositThatOneReorgMovesAndAnotherDropsIsAudited(t *testing.T) {
-	runOnEachVersion(t, func(t *testing.T, f *fixture) {
-		for _, losesHistory := range []bool{false, true} {
-			fork := f.Pin
-			transaction, outpoint := f.creditDeposit()
-			fork = f.External.MineEmptyBlocks(fork, 12)
-			f.MineBranch(fork, 12, transaction)
-			f.runRounds()
-			f.requireState(lend.DepositCredited, outpoint)
-			f.reorganizeChain(fork)
-			if losesHistory {
-				f.PruneHistory()
-				f.replaceDisk()
-			}
-			require.Empty(t, f.runRounds())
-			f.requireState(lend.DepositImpaired, outpoint)
+	f := newFixture(t)
+	for _, losesHistory := range []bool{false, true} {
+		fork := f.Pin
+		transaction, outpoint := f.creditDeposit()
+		fork = f.External.MineEmptyBlocks(fork, 12)
+		f.MineBranch(fork, 12, transaction)
+		f.runRounds()
+		f.requireState(lend.DepositCredited, outpoint)
+		f.reorganizeChain(fork)
+		if losesHistory {
+			f.PruneHistory()
+			f.replaceDisk()
 		}
-	})
+		require.Empty(t, f.runRounds())
+		f.requireState(lend.DepositImpaired, outpoint)
+	}
+}
+
+// spendOutputs spends those of payment from firstVout on. The pin forgets a transaction whose last spend has left the spent window.
+func spendOutputs(payment *wire.MsgTx, firstVout int) *wire.MsgTx {
+	var outpoints []wire.OutPoint
+	for vout := firstVout; vout < len(payment.TxOut); vout++ {
+		outpoints = append(outpoints, bitcointest.GetOutpoint(payment, vout))
+	}
+	return bitcointest.NewTransaction(outpoints, wire.NewTxOut(1, payeeScript))
 }
 
 func TestMovedPayoutStaysPaidAfterTheSpentWindow(t *testing.T) {
-	runOnEachVersion(t, func(_ *testing.T, f *fixture) {
-		for _, isSpentFirst := range []bool{false, true} {
-			fork := f.Pin
-			deposit, outpoint := f.releaseDeposit()
-			f.AnchorHead()
-			payment := f.requireRelease(outpoint, firstFee)
-			if isSpentFirst {
-				f.MineBlocks(1, payment)
-				f.runRounds()
-				f.MineBranch(fork, 16, deposit, payment)
-			} else {
-				f.MineBranch(fork, 16, deposit)
-				f.runRounds()
-				f.MineBlocks(1, payment)
-			}
+	f := newFixture(t)
+	for _, isSpentFirst := range []bool{false, true} {
+		fork := f.Pin
+		deposit, outpoint := f.releaseDeposit()
+		f.AnchorHead()
+		payment := f.requirePayment(outpoint)
+		if isSpentFirst {
+			f.MineBlocks(1, payment)
 			f.runRounds()
-			f.MineBlocks(lendtest.SpentWindow + 1)
-			f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+			f.MineBranch(fork, 16, deposit, payment)
+		} else {
+			f.MineBranch(fork, 16, deposit)
+			f.runRounds()
+			f.MineBlocks(1, payment)
 		}
-	})
-}
-
-func TestMovedPayoutIsProvenPaidAfterTheCustodianMissedTheSpentWindow(t *testing.T) {
-	f := newVersionFixture(t, lendtest.DeployReleased)
-	fork := f.Pin
-	deposit, outpoint := f.releaseDeposit()
-	f.AnchorHead()
-	payment := f.requireRelease(outpoint, firstFee)
-	f.MineBranch(fork, searchBlocksPerRound+10, deposit)
-	f.MineBlocks(lendtest.SpentWindow+1, payment)
-	f.replaceDisk()
-	require.Empty(t, f.runRounds())
-	require.ErrorIs(t, f.custodian.status.failures["refresh payouts"].lastErr, lend.ErrUpgradeRequired)
-
-	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
-	tip, err := f.chain.WaitForHeaders(t.Context())
-	require.NoError(t, err)
-	otherBlock, err := f.chain.FetchBlock(t.Context(), tip.Ancestor(fork.Ref.Height))
-	require.NoError(t, err)
-	_, err = f.operator.ProvePayout(t.Context(), bitcoin.NewOutputID(outpoint), fork.Ref.Height, otherBlock, 0)
-	require.True(t, lend.IsRevert(err, "InvalidMerkleProof"), err)
-	f.requirePayoutStatus(lend.PayoutUnproven, outpoint)
-	require.Empty(t, append(f.runRounds(), f.runRounds()...))
-	f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+		f.runRounds()
+		f.MineBlocks(lendtest.SpentWindow+1, spendOutputs(payment, 0))
+		f.requirePayoutStatus(lend.PayoutPaid, outpoint)
+	}
 }
 
 func TestCustodianProvesEveryPaidPayoutByItself(t *testing.T) {
@@ -241,17 +203,17 @@ func TestCustodianProvesEveryPaidPayoutByItself(t *testing.T) {
 			deposit, outpoint := f.creditDeposit()
 			f.addKey()
 			f.restartWithState()
-			f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), firstFee))
-			f.AnchorHead()
+			f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), migrationFee))
+			f.anchorAnnouncements()
 			migration := f.runRounds()[0]
 			f.MineBlocks(1, migration)
 			successor := bitcointest.GetOutpoint(migration, 0)
 			f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(successor), payeeScript))
-			f.AnchorHead()
+			f.anchorAnnouncements()
 			payment := f.runRounds()[0]
 			// The second reorg orphans the block of the first proofs.
 			for range 2 {
-				f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, deposit, migration, payment)
+				f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, deposit, migration, payment, spendOutputs(migration, 1), spendOutputs(payment, 0))
 				f.MineBlocks(lendtest.SpentWindow + 1)
 				f.requirePayoutStatus(lend.PayoutUnproven, successor)
 				resumeCustodian(f)
@@ -263,21 +225,19 @@ func TestCustodianProvesEveryPaidPayoutByItself(t *testing.T) {
 	}
 }
 
-func TestFeeOfAStuckPayoutKeepsRisingAcrossKills(t *testing.T) {
-	f := newFixture(t)
-	_, outpoint := f.releaseDeposit()
-	f.AnchorHead()
-	for doublingCount := range 3 {
-		for range (doublingCount + 1) * resendBlocks {
-			f.requireRelease(outpoint, firstFee<<doublingCount)
-			f.restartCustodian()
-			f.MineBlocks(1)
-		}
-	}
+// secondHistoryNode serves a history whose fork point it calls pruned.
+type secondHistoryNode struct {
+	Node
+	block protocol.Checkpoint
 }
 
-// secondHistoryNode serves a history whose fork point it calls pruned.
-type secondHistoryNode struct{ lyingNode }
+func (n secondHistoryNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	receipt, err := secondHistorySender{n.Node}.SendTransactionVerified(ctx, transaction)
+	if err == nil {
+		receipt.BlockNumber, receipt.BlockHash = big.NewInt(int64(n.block.Height)), n.block.BlockHash
+	}
+	return receipt, err
+}
 
 func (secondHistoryNode) GetHeaders(context.Context, uint64, uint64) ([]*types.Header, error) {
 	return nil, prunedError{}
@@ -290,14 +250,13 @@ func (prunedError) ErrorCode() int { return pinapi.CodeHistoryPruned }
 
 func TestClaimOfPruningCausesNoPaymentForASecondHistory(t *testing.T) {
 	f := newFixture(t)
-	f.releaseDeposit()
+	_, outpoint := f.creditDeposit()
+	f.requestRelease(outpoint)
 	f.AnchorHead()
 	forged := protocol.Checkpoint{Height: f.GetHeadPayload().Height + 100, BlockHash: common.MaxHash}
 	script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: forged, Certificate: f.SignCertificate(forged.Statement(), len(f.Signers))})
 	f.MineBlocks(lend.MinConfirmations, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
-	f.nodeByURL["honest"] = secondHistoryNode{lyingNode{Node: f.Node, editReceipt: func(receipt *types.Receipt) {
-		receipt.BlockNumber, receipt.BlockHash = big.NewInt(int64(forged.Height)), forged.BlockHash
-	}}}
+	f.nodeByURL["honest"] = secondHistoryNode{f.Node, forged}
 	for range 4 {
 		require.Empty(t, f.runRounds())
 	}

@@ -33,7 +33,7 @@ func (f *fixture) runOnFakeClock(other Node, test func(*testing.T)) {
 	f.restartWithState()
 	f.chain.SetTip(f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)))
 	f.custodian.scanChain(f.t.Context()) // The chain reader's goroutines are outside the bubble.
-	f.custodian.timeSlice = roundTimeSlice
+	f.custodian.timeSlice = f.defaultTimeSlice
 	synctest.Test(f.t, test)
 }
 

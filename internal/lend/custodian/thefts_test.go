@@ -14,14 +14,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
 // getPage returns the body of /healthz or /metrics.
@@ -40,7 +38,7 @@ func (f *fixture) captureLog() *strings.Builder {
 }
 
 func buildTheft(outpoint wire.OutPoint) *wire.MsgTx {
-	return lend.BuildPayment(outpoint, wire.NewTxOut(coin-firstFee, attackerScript))
+	return lend.BuildPayment(outpoint, wire.NewTxOut(coin-releaseCost, attackerScript))
 }
 
 func TestSpendThatPaysNoPayoutIsReportedAsATheft(t *testing.T) {
@@ -109,7 +107,7 @@ func TestPaymentIsNoTheftEvenIfTheOnlyNodeHidesItsPayout(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.releaseDeposit()
 	f.AnchorHead()
-	f.MineBlocks(1, f.requireRelease(outpoint, firstFee))
+	f.MineBlocks(1, f.requirePayment(outpoint))
 	log := f.captureLog()
 	f.nodeByURL["honest"] = payoutHider{f.Node}
 	f.replaceDisk()
@@ -129,23 +127,43 @@ func (n payoutHider) CallContract(ctx context.Context, message ethereum.CallMsg,
 	return n.Node.CallContract(ctx, message, height)
 }
 
-func TestNoPaymentOfAnyPolicyIsATheft(t *testing.T) {
-	propertytest.Check(t, func(r *rapid.T) {
-		policy := FeePolicy{MaxFee: rapid.Int64Range(paymentVirtualBytes, 2000).Draw(r, "max fee")}
-		policy.MinFeeRate = rapid.Int64Range(1, policy.MaxFee/paymentVirtualBytes).Draw(r, "min fee rate")
-		order := lend.PayoutOrder{PayeeScript: payeeScript, PayeeValue: rapid.Uint64Range(0, 5000).Draw(r, "payee"), SurplusValue: rapid.Uint64Range(0, 5000).Draw(r, "surplus")}
-		for _, payment := range (paymentTerms{PayoutOrder: order, surplusScript: scriptHashPayee}).listPayments(policy) {
-			require.NoError(r, lend.CheckSpend(payment, &order, scriptHashPayee, uint64(policy.MaxFee)))
-		}
-	})
+func TestStolenPayoutIsRecordedEvenIfTheThiefPaysThePayee(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.releaseDeposit()
+	f.MineBlocks(1, lend.BuildPayment(outpoint, wire.NewTxOut(coin-releaseCost, payeeScript)))
+	f.runRounds()
+	require.Contains(t, f.getPage("/healthz"), "stolen deposits: 1,")
+	f.MineBlocks(lendtest.SpentWindow + 1)
+	f.requirePayoutStatus(lend.PayoutStolen, outpoint)
 }
 
-func TestOutdatedContractIsAProblemUntilItsUpgrade(t *testing.T) {
-	f := newVersionFixture(t, lendtest.DeployVersion2)
+func TestOutdatedContractIsAProblemAndGetsNoClaimUntilItsUpgrade(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion3)
+	_, outpoint := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
 	f.runRounds()
-	require.Contains(t, f.getPage("/healthz"), "outdated contract: the contract is outdated: it has version 2")
-	require.Contains(t, f.getPage("/metrics"), "\npinchain_custodian_contract_version 2\n")
+	f.requireState(0, outpoint)
+	require.Contains(t, f.getPage("/healthz"), "outdated contract: the contract is outdated: it has version 3")
+	require.Contains(t, f.getPage("/metrics"), "\npinchain_custodian_contract_version 3\n")
 	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
 	f.runRounds()
+	f.requireState(lend.DepositCredited, outpoint)
 	require.NotContains(t, f.getPage("/healthz"), "outdated")
+}
+
+func TestEarlierPaymentIsNoTheftAndItsPayoutDelaysNoNewOne(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion3)
+	_, earlier := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
+	f.requireSuccess(f.borrower.ClaimDeposit(t.Context(), f.borrower.Address(), 0, earlier))
+	f.requestRelease(earlier)
+	f.AnchorHead()
+	require.Empty(t, f.runRounds())
+	require.ErrorIs(t, f.custodian.status.failures[announcementTask].lastErr, lend.ErrContractOutdated)
+	f.MineBlocks(150, lend.BuildPayment(earlier, wire.NewTxOut(coin-350, payeeScript)))
+	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+	f.replaceDisk()
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	f.requirePayment(outpoint)
+	require.Len(t, f.custodian.listOpenPayouts(), 1)
+	require.Empty(t, f.custodian.state.Spends)
 }

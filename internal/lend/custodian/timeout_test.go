@@ -1,7 +1,6 @@
 package custodian
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"math/big"
@@ -9,20 +8,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 const slowReceiptDelay = taskTimeout - time.Second
-
-var scriptHashPayee = append([]byte{0, 32}, bytes.Repeat([]byte{7}, 32)...)
 
 // slowNode delays each receipt by slowReceiptDelay. After receiptLimit receipts, unless that is 0, it answers only dials.
 type slowNode struct {
@@ -83,57 +77,21 @@ func (f *fixture) runSlowRound(node *slowNode) (duration time.Duration) {
 	return duration
 }
 
-// sendPaymentToScriptHash returns the first payment of a liquidation whose payee is an unregistered P2WSH script.
-func (f *fixture) sendPaymentToScriptHash() *wire.MsgTx {
+func TestNodeThatAnswersOnlyDialsCostsOneTimeout(t *testing.T) {
+	f := newFixture(t)
 	_, outpoint := f.creditDeposit()
-	f.liquidateDepositTo(outpoint, scriptHashPayee)
-	payments := f.runRounds()
-	require.Len(f.t, payments, 1)
-	return payments[0]
+	f.requestRelease(outpoint)
+	require.Equal(t, slowReceiptDelay+taskTimeout+dialTimeout, f.runSlowRound(&slowNode{receiptLimit: 1}))
 }
 
-// newPaymentSearchFixture has a payout whose next attempt must search for a credited payment.
-func newPaymentSearchFixture(t *testing.T) *fixture {
+func TestSlowReceiptsCompleteOneClaimInEachRound(t *testing.T) {
 	f := newFixture(t)
-	f.sendPaymentToScriptHash()
-	fork := f.Pin
-	f.MineBlocks(lend.MinConfirmations)
-	f.reorganizeChain(fork)
-	return f
-}
-
-func TestSurplusIsClaimedAlthoughItsSearchExceedsTheTaskTimeout(t *testing.T) {
-	f := newFixture(t)
-	payment := f.sendPaymentToScriptHash()
-	f.MineBlocks(lend.MinConfirmations, payment)
-	f.runSlowRound(new(slowNode))
-	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(payment, 1))
-}
-
-func TestPayoutIsPaidAlthoughItsSearchExceedsTheTaskTimeout(t *testing.T) {
-	f := newPaymentSearchFixture(t)
-	f.runSlowRound(new(slowNode))
-	require.Len(t, f.chain.TakeTransactions(), 1)
-}
-
-func TestNodeThatAnswersOnlyDialsCostsOneTimeoutAfterItsLastReceipt(t *testing.T) {
-	f := newPaymentSearchFixture(t)
-	require.Equal(t, 5*slowReceiptDelay+taskTimeout+dialTimeout, f.runSlowRound(&slowNode{receiptLimit: 5}))
-}
-
-func TestReceiptsDoNotExtendATaskForItsBacklog(t *testing.T) {
-	f := newFixture(t)
-	var outpoints []wire.OutPoint
-	for range 3 {
-		_, outpoint := f.creditDeposit()
-		outpoints = append(outpoints, outpoint)
-	}
-	for _, outpoint := range outpoints {
-		f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(outpoint), scriptHashPayee))
-	}
-	f.AnchorHead()
-	f.runSlowRound(new(slowNode))
-	require.Len(t, f.chain.TakeTransactions(), 1)
+	f.creditDeposit()
+	_, first := f.mineDeposit(f.borrower, coin, 1)
+	_, second := f.mineDeposit(f.borrower, coin, lend.MinConfirmations)
+	require.Equal(t, slowReceiptDelay, f.runSlowRound(new(slowNode)))
+	f.requireState(lend.DepositCredited, first)
+	f.requireState(0, second)
 }
 
 // distantNode delays each read by distantNodeDelay, and fails it.
