@@ -31,7 +31,7 @@ type custody struct {
 }
 
 func newCustody(t *testing.T) *custody {
-	const borrowerIndex, otherIndex, fee = 1, 2, 350
+	const borrowerIndex, otherIndex = 1, 2
 	c, payeeScript := &custody{network: newNetwork(t), isAnchored: true}, lendtest.ListPayeeScripts()[0]
 	funding := c.External.NewPayment(c.Pin, c.newDeposit(borrowerIndex, depositValue), c.newDeposit(borrowerIndex, depositValue), c.newDeposit(otherIndex, depositValue))
 	released, seized := bitcointest.GetOutpoint(funding, 0), bitcointest.GetOutpoint(funding, 1)
@@ -43,17 +43,15 @@ func newCustody(t *testing.T) *custody {
 	c.callLend(otherIndex, lendBinding.PackBorrow(lend.NewAmount(10)))
 	c.ExecuteCalls(otherIndex, &c.book.Token, tokenBinding.PackTransfer(c.Accounts[borrowerIndex].Address, lend.NewAmount(10)))
 	orderPayout := func(outpoint wire.OutPoint, input []byte) {
-		payout, isPayout := loanmodel.ParsePayout(c.convertBlock(c.callLend(borrowerIndex, input)).Transactions[0].Logs[1])
-		require.True(t, isPayout)
-		payment := bitcointest.NewTransaction([]wire.OutPoint{outpoint}, wire.NewTxOut(int64(payout.PayeeValue-fee), payeeScript))
-		if payout.SurplusValue > 0 {
-			payment.AddTxOut(c.newDeposit(borrowerIndex, int64(payout.SurplusValue)))
-		}
+		c.callLend(borrowerIndex, input)
+		payment, err := lend.NewReader(c.Node, lend.Deployment{Lend: c.book.Lend}).GetPaymentTransaction(t.Context(), bitcoin.NewOutputID(outpoint))
+		require.NoError(t, err)
 		c.payments = append(c.payments, payment)
 	}
 	orderPayout(released, lendBinding.PackRequestRelease(bitcoin.NewOutputID(released), payeeScript))
 	c.setPrice(lend.NewAmount(1200))
 	orderPayout(seized, lendBinding.PackLiquidate(bitcoin.NewOutputID(seized), math.MaxBig256, payeeScript))
+	c.callLend(otherIndex, lendBinding.PackAnnouncePayments(common.Big0, common.Big32))
 	return c
 }
 
@@ -75,10 +73,10 @@ func TestQueriesOfRecordedViewsAreCounted(t *testing.T) {
 		lendBinding.PackGetPayout(bitcoin.NewOutputID(c.payments[0].TxIn[0].PreviousOutPoint)), lendBinding.PackGetPayout(bitcoin.NewOutputID(c.credited)),
 		lendBinding.PackGetDeposit(bitcoin.NewOutputID(c.credited)), lendBinding.PackGetDeposit(common.Hash{1}),
 	} {
-		c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(c.book.Lend, input)...))
+		c.recordView(c.book.Lend, input)
 	}
 	input := contracts.NewIExternalChain().PackGetConfirmations(bitcoin.ToDisplayOrder(c.credited.Hash))
-	c.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(system.Address, input)...))
+	c.recordView(system.Address, input)
 	_, verdicts := c.checkHistory(t, c.buildHistory())
 	require.Empty(t, verdicts[check.QueryAnswers].Violations)
 }
@@ -106,9 +104,10 @@ func TestPayoutOnce(t *testing.T) {
 			c.payments = nil
 		}},
 		{"before superfinality", "was superfinal", func(c *custody) { c.isAnchored = false }},
-		{"other payee", "gives 0 satoshis to the payee", func(c *custody) { c.payments[0].TxOut[0].PkScript = lendtest.ListPayeeScripts()[1] }},
-		{"excessive fee", "less the fee", func(c *custody) { c.payments[0].TxOut[0].Value -= 60_000 }},
-		{"fee from the surplus", "less the fee", func(c *custody) { c.payments[1].TxOut[1].Value-- }},
+		{"other payee", "expected its only payment", func(c *custody) { c.payments[0].TxOut[0].PkScript = lendtest.ListPayeeScripts()[1] }},
+		{"other fee", "expected its only payment", func(c *custody) { c.payments[0].TxOut[0].Value-- }},
+		{"other sequence", "expected its only payment", func(c *custody) { c.payments[0].TxIn[0].Sequence++ }},
+		{"fee from the surplus", "expected its only payment", func(c *custody) { c.payments[1].TxOut[1].Value-- }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCustody(t)

@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/mining"
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/rpcclient"
@@ -78,6 +81,26 @@ func (n *btcdNode) mineBlocks(count uint32) []*chainhash.Hash {
 	return hashes
 }
 
+// submitBlock mines a block with only transactions. Its coinbase claims nothing.
+func (n *btcdNode) submitBlock(transactions []*wire.MsgTx) {
+	tipHash, tipHeight, err := n.GetBestBlock()
+	require.NoError(n.t, err)
+	tip, err := n.GetBlockHeader(tipHash)
+	require.NoError(n.t, err)
+	heightScript, err := txscript.NewScriptBuilder().AddInt64(int64(tipHeight) + 1).AddInt64(0).Script()
+	require.NoError(n.t, err)
+	coinbase := bitcointest.NewTransaction([]wire.OutPoint{{Index: wire.MaxPrevOutIndex}}, wire.NewTxOut(0, minerWitnessScript))
+	coinbase.TxIn[0].SignatureScript = heightScript
+	block := &wire.MsgBlock{Header: *tip, Transactions: append([]*wire.MsgTx{coinbase}, transactions...)}
+	mining.AddWitnessCommitment(btcutil.NewTx(coinbase), btcutil.NewBlock(block).Transactions())
+	block.Header.PrevBlock, block.Header.Timestamp = *tipHash, tip.Timestamp.Add(time.Second)
+	block.Header.MerkleRoot = blockchain.CalcMerkleRoot(btcutil.NewBlock(block).Transactions(), false)
+	for blockchain.CheckProofOfWork(btcutil.NewBlock(block), chaincfg.RegressionNetParams.PowLimit) != nil {
+		block.Header.Nonce++
+	}
+	require.NoError(n.t, n.SubmitBlock(btcutil.NewBlock(block), nil))
+}
+
 // mineDuring mines a block every btcdBlockInterval while action runs.
 func (n *btcdNode) mineDuring(action func()) {
 	done := make(chan struct{})
@@ -128,7 +151,7 @@ func (n *btcdNode) replaceBlocks(txid *chainhash.Hash) {
 
 func TestLendingCycleOnBtcd(t *testing.T) {
 	runInParallel(t)
-	btcd := startBtcd(t)
+	btcd := startBtcd(t, "--relaynonstd")
 	blockHashes := btcd.mineBlocks(110)
 	devnet := startDevnet(t, t.TempDir(), "--external-peer", btcd.peerAddress, "--custodian")
 	validator, timeoutFlag := devnet.dialValidator(0), "--timeout="+waitTimeout.String()

@@ -81,13 +81,13 @@ type runningDevnet struct {
 	t         *testing.T
 	directory layout.Directory
 	command   *exec.Cmd
-	// childPIDs lists the validators, then the custodian, if any, and the simulator nodes.
+	// childPIDs lists the validators, then the custodian and the signers, if any, and the simulator nodes.
 	childPIDs []int
 	// startOutput is what the devnet printed until it was ready.
 	startOutput string
 }
 
-var processRowPattern = regexp.MustCompile(`^(?:validator-\d+|custodian|simulator-\d+) +\S+ +(\d+)$`)
+var processRowPattern = regexp.MustCompile(`^(?:validator-\d+|custodian|signer-\d+|simulator-\d+) +\S+ +(\d+)$`)
 
 func startDevnet(t *testing.T, directory string, args ...string) *runningDevnet {
 	t.Helper()

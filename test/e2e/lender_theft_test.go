@@ -19,17 +19,10 @@ func (n *lenderNetwork) stealDeposit(output string) {
 	const value = 100_000_000
 	outpoint, err := lend.ParseOutpoint(output)
 	require.NoError(n.t, err)
-	loadedKey, err := lend.LoadKey(n.directory.CustodianKeyPath())
-	require.NoError(n.t, err)
-	key, _ := btcec.PrivKeyFromBytes(crypto.FromECDSA(loadedKey))
 	scheme, err := n.lending.Deployment.GetDepositScheme(n.validator.Verifier().ChainID().Uint64())
 	require.NoError(n.t, err)
-	witnessScript := scheme.BuildWitnessScript(crypto.PubkeyToAddress(n.lending.Keys["0"].PublicKey))
 	theft := lend.BuildPayment(outpoint, wire.NewTxOut(value-1000, lendtest.ListPayeeScripts()[0]))
-	hashes := txscript.NewTxSigHashes(theft, txscript.NewCannedPrevOutputFetcher(nil, value))
-	signature, err := txscript.RawTxInWitnessSignature(theft, hashes, 0, value, witnessScript, txscript.SigHashAll, key)
-	require.NoError(n.t, err)
-	theft.TxIn[0].Witness = wire.TxWitness{signature, witnessScript}
+	require.NoError(n.t, scheme.SignSpend(theft, crypto.PubkeyToAddress(n.lending.Keys["0"].PublicKey), value, loadKey(n.t, n.directory.CustodianKeyPath())))
 	require.NoError(n.t, n.lending.Simulator.Controller().SubmitTransaction(n.t.Context(), theft))
 }
 

@@ -85,6 +85,7 @@ func TestRunningCustodianPaysAfterTheHeadersBetweenTwoAnchorsArePruned(t *testin
 				f.reorganizeChain(fork)
 			}
 			f.AnchorHead()
+			require.Empty(t, f.runRounds(), "the hash log reaches the anchor at the end of this round")
 			f.requirePayment(outpoint)
 		})
 	}

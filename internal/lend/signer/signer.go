@@ -169,7 +169,7 @@ func (s *Service) RunRound(ctx context.Context) {
 	_ = s.runLocked(ctx, func() error {
 		scanErr, url := s.scanChain(ctx), s.listNodes()[0]
 		nodeErr := s.useNode(ctx, url, roundTimeout, func(ctx context.Context, node Node) error {
-			return errors.Join(s.tracker.AdvanceAnchors(ctx, node), s.tracker.RecordBlockHashes(ctx, url, node))
+			return errors.Join(s.tracker.RecordBlockHashes(ctx, url, node), s.tracker.AdvanceAnchors(ctx, node))
 		})
 		if s.status.syncErr = errors.Join(scanErr, nodeErr); s.status.syncErr == nil {
 			s.status.syncTime = time.Now()

@@ -244,6 +244,7 @@ func TestSignerFollowsTheAnchorsThroughPruningAndARestart(t *testing.T) {
 	}
 	payment := f.releaseDeposit(f.operator)
 	f.anchorHead()
+	f.service.RunRound(t.Context())
 	require.NoError(t, f.requestSignature(payment))
 
 	require.NoError(t, os.Remove(filepath.Join(f.config.Directory, finality.StateFileName)))

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 
@@ -13,12 +12,6 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
-)
-
-// The custodian's default limits, in satoshis. A share below dustValue goes to the fee.
-const (
-	maxPayoutFee = 50_000
-	dustValue    = 546
 )
 
 // payout is a payment that the local block at height ordered.
@@ -53,7 +46,7 @@ func (c *checker) addPayouts(transaction *userTransaction) {
 	}
 }
 
-// checkPayouts requires that the custodian spends a deposit only for its superfinal payout, and has paid
+// checkPayouts requires that the custodian spends a deposit only with the one payment of its superfinal payout, and has paid
 // each payout on the last best chain. An output is spent once on a chain, so a second payment would
 // need the deposit of another payee.
 func (t *timeline) checkPayouts(ctx context.Context) error {
@@ -113,9 +106,9 @@ func (c *payoutChecker) applyTransaction(transaction *wire.MsgTx, branch *extern
 	txid := common.Hash(bitcoin.ToDisplayOrder(transaction.TxHash()))
 	for _, input := range transaction.TxIn {
 		id := chainmodel.ComputeOutputID(pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(input.PreviousOutPoint.Hash), Vout: input.PreviousOutPoint.Index})
-		if owner, isCredited := c.model.GetOwner(id); isCredited {
+		if _, isCredited := c.model.GetOwner(id); isCredited {
 			if branch.spent = append(branch.spent, id); !c.isInjected[txid] {
-				c.checkPayment(transaction, id, owner)
+				c.checkPayment(transaction, id)
 			}
 		}
 	}
@@ -133,8 +126,8 @@ func (c *payoutChecker) applyTransaction(transaction *wire.MsgTx, branch *extern
 	}
 }
 
-// checkPayment judges a transaction that spends the deposit of owner with id.
-func (c *payoutChecker) checkPayment(transaction *wire.MsgTx, id common.Hash, owner common.Address) {
+// checkPayment judges a transaction that spends the deposit with id.
+func (c *payoutChecker) checkPayment(transaction *wire.MsgTx, id common.Hash) {
 	ordered := c.payoutsByID[id]
 	if ordered == nil {
 		c.addViolation(PayoutOnce, "external transaction %s spends deposit %s, which has no payout", transaction.TxHash(), id)
@@ -143,25 +136,19 @@ func (c *payoutChecker) checkPayment(transaction *wire.MsgTx, id common.Hash, ow
 	if ordered.height > c.superfinalHeight {
 		c.addViolation(PayoutOnce, "the payout of output %s in block %d was paid while only block %d was superfinal", id, ordered.height, c.superfinalHeight)
 	}
-	var payeeValue, surplusValue, otherValue uint64
+	if expected := c.model.BuildPayment(id); expected == nil {
+		c.addViolation(PayoutOnce, "the model has no payout of output %s, which block %d orders", id, ordered.height)
+	} else if transaction.TxHash() != expected.TxHash() {
+		c.addViolation(PayoutOnce, "external transaction %s spends deposit %s with outputs of %v satoshis, expected its only payment %s with %v",
+			transaction.TxHash(), id, listOutputValues(transaction), expected.TxHash(), listOutputValues(expected))
+	}
+}
+
+func listOutputValues(transaction *wire.MsgTx) (values []int64) {
 	for _, output := range transaction.TxOut {
-		switch {
-		case bytes.Equal(output.PkScript, ordered.PayeeScript):
-			payeeValue += uint64(output.Value)
-		case bytes.Equal(output.PkScript, loanmodel.BuildDepositScript(c.book, c.network.ChainID, owner)):
-			surplusValue += uint64(output.Value)
-		default:
-			otherValue += uint64(output.Value)
-		}
+		values = append(values, output.Value)
 	}
-	// The payee's share pays the fee. The surplus pays the rest only if nothing remains of that share.
-	isPayeeRight := payeeValue <= ordered.PayeeValue && ordered.PayeeValue < payeeValue+maxPayoutFee+dustValue
-	isSurplusRight := surplusValue == ordered.SurplusValue || surplusValue == 0 && ordered.SurplusValue < dustValue ||
-		payeeValue == 0 && surplusValue < ordered.SurplusValue && ordered.SurplusValue < surplusValue+maxPayoutFee+dustValue
-	if !isPayeeRight || !isSurplusRight || otherValue > 0 {
-		c.addViolation(PayoutOnce, "the payment of output %s gives %d satoshis to the payee, %d to the borrower and %d to others, expected %d less the fee, %d and 0",
-			id, payeeValue, surplusValue, otherValue, ordered.PayeeValue, ordered.SurplusValue)
-	}
+	return values
 }
 
 // checkAllPaid skips the payouts whose output is not on the chain of tip, because a reorg removed it.

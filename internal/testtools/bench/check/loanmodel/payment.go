@@ -37,6 +37,14 @@ type settlement struct {
 	blockHash common.Hash
 }
 
+// BuildPayment returns the only transaction that may spend the deposit with id, or nil if it has no payout.
+func (m *Model) BuildPayment(id common.Hash) *wire.MsgTx {
+	if m.payouts[id] == nil {
+		return nil
+	}
+	return m.buildPayment(m.payouts[id])
+}
+
 // buildPayment returns the only transaction that may pay payout.
 func (m *Model) buildPayment(payout *orderedPayout) *wire.MsgTx {
 	input, payment := payout.output.GetOutpoint(payout.OutputID), wire.NewMsgTx(paymentVersion)
