@@ -16,7 +16,6 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/testtools/bench/check"
-	"github.com/pinchain/pinchain/internal/testtools/bench/check/loanmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 

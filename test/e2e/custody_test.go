@@ -119,7 +119,9 @@ func TestPayoutIsPaidWithOneSignerDownAndThroughADeepReorgOnBtcd(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, reorgs[0].Deep)
 	n.waitForPayout(n.deposits[0])
-	waitForText(t, "2", func() string { return fmt.Sprint(strings.Count(n.readCustodianLog(), "recorded the outcome of a payout")) })
+	waitForText(t, "2", func() string {
+		return fmt.Sprint(strings.Count(n.readCustodianLog(), "recorded the outcome of a payout"))
+	})
 	payment, err := n.btcd.GetRawTransactionVerbose(txid)
 	require.NoError(t, err)
 	require.Positive(t, payment.Confirmations)

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -14,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // lyingNode edits the replies of an honest node. A nil function edits nothing.
@@ -162,4 +164,22 @@ func TestAnnouncementOfASecondHistoryIsNotSignedAndIsReplaced(t *testing.T) {
 	f.nodeByURL["honest"] = f.Node
 	f.renewAnnouncements()
 	f.requirePayment(outpoint)
+}
+
+func TestPayoutThatASecondHistoryInventedHidesNoTrueOne(t *testing.T) {
+	t.Parallel()
+	for name, block := range map[string]protocol.Checkpoint{"contradicted block": {Height: 1}, "unreachable block": {Height: 1 << 40}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			_, outpoint := f.creditDeposit()
+			payment := lend.Payment{Announcement: common.MaxHash, Transaction: buildTheft(wire.OutPoint{})}
+			invented := payout{PayoutOrder: lend.PayoutOrder{Txid: payment.Transaction.TxHash()}, Payment: &payment, AnnouncementBlock: block}
+			f.custodian.state.Payouts = []*payout{new(invented), new(invented)}
+			f.requestRelease(outpoint)
+			f.AnchorHead()
+			f.renewAnnouncements()
+			require.Len(t, f.custodian.state.Payouts, 1)
+			f.requirePayment(outpoint)
+		})
+	}
 }

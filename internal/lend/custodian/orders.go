@@ -2,6 +2,7 @@ package custodian
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -124,11 +125,16 @@ func (c *custodian) announcePage(ctx context.Context, s session, startIndex int)
 			c.setPayout(index, order)
 		}
 		if p := c.state.Payouts[index]; p.Payment == nil || (p.Payment.Announcement == replaced && !p.isSigned()) {
-			p.Payment, p.AnnouncementBlock, p.IsSuperfinal, p.unprovableHeight = &payment, verify.GetReceiptBlock(receipt), false, 0
+			p.Payment, p.AnnouncementBlock, p.AnnouncedHeight = &payment, verify.GetReceiptBlock(receipt), c.state.Cursor.Height
+			p.IsSuperfinal, p.unprovableHeight = false, 0
 		}
 	}
 	if len(payments) > 0 {
 		c.Logger.Info("announced payments; they are signed once the receipt is superfinal", "start_index", startIndex, "payment_count", len(payments), "transaction", receipt.TxHash)
+		return nil
+	}
+	if replaced != (common.Hash{}) {
+		c.state.Payouts = c.state.Payouts[:startIndex] // The earlier receipt belongs to a second history.
 		return nil
 	}
 	return c.appendEarlierPayouts(ctx, s, startIndex+1)
@@ -144,4 +150,49 @@ func (c *custodian) appendEarlierPayouts(ctx context.Context, s session, endInde
 		c.setPayout(len(c.state.Payouts), lend.NewPayoutOrder(view))
 	}
 	return err
+}
+
+// verifyAnnouncements checks each announcement against the deep anchors, whatever a node reports of its payout. One of a second
+// history is so replaced, with the payout that it invented. It returns the last failure.
+func (c *custodian) verifyAnnouncements(ctx context.Context, s session) (lastErr error) {
+	superfinal, _ := c.tracker.GetSuperfinalAnchor()
+	errByBlock := make(map[protocol.Checkpoint]error)
+	for index := 0; index < len(c.state.Payouts) && ctx.Err() == nil; index++ {
+		p := c.state.Payouts[index]
+		if p.Payment == nil || p.IsSuperfinal {
+			continue
+		}
+		block := p.AnnouncementBlock
+		// The anchors would have reached a true block, and none below the trusted block is accepted.
+		isSkipped := superfinal.ExternalHeight > p.AnnouncedHeight+lend.OverdueBlocks || block.Height < c.TrustedBlock.Height
+		if block.Height > superfinal.Height && !isSkipped {
+			continue
+		}
+		err, isChecked := errByBlock[block]
+		if !isChecked {
+			_, err = c.tracker.CheckSuperfinal(ctx, s.node, block)
+			errByBlock[block] = err
+		}
+		if err == nil {
+			p.IsSuperfinal, p.unprovableHeight = true, 0
+			continue
+		} else if isSkipped || finality.IsUnprovable(err) {
+			err = errors.Join(err, c.renewAnnouncement(ctx, s, index))
+		}
+		lastErr = fmt.Errorf("payout %d: %w", index, err)
+	}
+	return lastErr
+}
+
+// renewAnnouncement replaces the announcement of the payout at index once it has been unprovable for a whole external block.
+// A new one delays the payment until it is superfinal, so one lying node or signer must not cause it before the others have answered.
+func (c *custodian) renewAnnouncement(ctx context.Context, s session, index int) error {
+	p := c.state.Payouts[index]
+	if p.unprovableHeight == 0 {
+		p.unprovableHeight, p.unprovableRound = c.state.Cursor.Height, c.roundCount
+	}
+	if c.state.Cursor.Height < p.unprovableHeight+2 || c.roundCount < p.unprovableRound+len(c.RPCURLs) {
+		return nil
+	}
+	return c.announcePage(ctx, s, index)
 }

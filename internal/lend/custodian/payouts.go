@@ -15,7 +15,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/lend/finality"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -34,7 +33,9 @@ type payout struct {
 	// AnnouncementBlock has Payment.Announcement. IsSuperfinal is set once the custodian's own scan has shown that for it.
 	AnnouncementBlock protocol.Checkpoint
 	IsSuperfinal      bool
-	Relay             relay
+	// AnnouncedHeight is the scanned external height at the announcement.
+	AnnouncedHeight bitcoin.Height
+	Relay           relay
 	// RescanHeight is the external height from which the scan may have missed the payment, or 0. Those blocks
 	// are searched again once a node reports that the output is not payable.
 	RescanHeight bitcoin.Height
@@ -94,7 +95,7 @@ func (c *custodian) listOpenPayouts() (indexes []int) {
 	for index, p := range c.state.Payouts {
 		if c.isSpent(p) {
 			p.Relay, p.signing, p.attemptsByURL = relay{}, signing{}, nil
-			if c.state.PaymentHeights[p.OutputID]+retainedPaymentBlocks < c.state.Cursor.Height {
+			if p.IsSuperfinal && c.state.PaymentHeights[p.OutputID]+retainedPaymentBlocks < c.state.Cursor.Height {
 				p.Payment = nil
 			}
 		} else if indexes = append(indexes, index); p.signing.failureTime.After(failureTimes[p.Account]) {
@@ -116,6 +117,9 @@ func (c *custodian) sendPayments(ctx context.Context, s session) (lastErr error)
 		isUnmined[c.state.Payouts[index].Txid] = true
 	}
 	for _, index := range indexes {
+		if index >= len(c.state.Payouts) {
+			continue // A new announcement has shown that it does not exist.
+		}
 		p := c.state.Payouts[index]
 		// BIP 431 allows an unmined payment one descendant, which must be its child. So a successor's payment waits for its migration.
 		if ctx.Err() != nil || p.Relay.isSent || (p.Payment != nil && isUnmined[p.Payment.GetOutpoint().Hash]) {
@@ -139,8 +143,7 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 	} else if p.Payment != nil && !p.isSigned() && p.signing.isSuspended(s.failedSigningTimes[p.Payment.KeyVersion]) {
 		return p.signing.err
 	}
-	superfinal, _ := c.tracker.GetSuperfinalAnchor()
-	isWaiting := p.Payment != nil && !p.IsSuperfinal && p.AnnouncementBlock.Height > superfinal.Height && p.AnnouncementBlock.Height >= c.TrustedBlock.Height
+	isWaiting := p.Payment != nil && !p.IsSuperfinal
 	if isWaiting && p.RescanHeight == 0 {
 		return nil
 	}
@@ -160,7 +163,7 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 		p.attemptsByURL[s.url] = attempts{nextHeight: height + bitcoin.Height(skipCount), skipCount: skipCount, reportedStatus: status}
 		return nil
 	case p.Payment == nil:
-		if err = c.announcePage(ctx, s, index); err == nil && c.state.Payouts[index].Payment == nil {
+		if err = c.announcePage(ctx, s, index); err == nil && p.Payment == nil && slices.Contains(c.state.Payouts, p) {
 			err = errors.New("it precedes contract version 4, and needs `pinchain lend reissue-payout`")
 			p.attemptsByURL[s.url] = attempts{nextHeight: height + 1, failure: err}
 		}
@@ -175,14 +178,6 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 // sendPayment signs the payment at index unless it has a witness.
 func (c *custodian) sendPayment(ctx context.Context, s session, index int) error {
 	p := c.state.Payouts[index]
-	if !p.IsSuperfinal {
-		if _, err := c.tracker.CheckSuperfinal(ctx, s.node, p.AnnouncementBlock); finality.IsUnprovable(err) || p.AnnouncementBlock.Height < c.TrustedBlock.Height && err != nil {
-			return errors.Join(err, c.renewAnnouncement(ctx, s, index))
-		} else if err != nil {
-			return err
-		}
-		p.IsSuperfinal, p.unprovableHeight = true, 0
-	}
 	if !p.isSigned() {
 		if err := c.signPayment(ctx, s, index); err != nil {
 			return err
@@ -198,19 +193,6 @@ func (c *custodian) sendPayment(ctx context.Context, s session, index int) error
 	c.Logger.Info("sent a payment", "output", p.Payment.GetOutpoint(), "txid", p.Txid.String(), "fee", p.Payment.ComputeFee(),
 		"payee", lend.FormatScript(p.Payment.Transaction.TxOut[0].PkScript, c.Network.ExternalParams))
 	return nil
-}
-
-// renewAnnouncement replaces the announcement of the payout at index once it has been unprovable for a whole external block.
-// A new one delays the payment until it is superfinal, so one lying node or signer must not cause it before the others have answered.
-func (c *custodian) renewAnnouncement(ctx context.Context, s session, index int) error {
-	p := c.state.Payouts[index]
-	if p.unprovableHeight == 0 {
-		p.unprovableHeight, p.unprovableRound = c.state.Cursor.Height, c.roundCount
-	}
-	if c.state.Cursor.Height < p.unprovableHeight+2 || c.roundCount < p.unprovableRound+len(c.RPCURLs) {
-		return nil
-	}
-	return c.announcePage(ctx, s, index)
 }
 
 // rebroadcastPayments sends the unmined payments and their children again, once for each tip.

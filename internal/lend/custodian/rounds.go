@@ -106,6 +106,7 @@ func (r *round) listSteps(ctx context.Context) []func() {
 	return []func(){
 		requireScan(newStep("resolve anchors", func(ctx context.Context, s session) error { return r.tracker.AdvanceAnchors(ctx, s.node) })),
 		requireScan(newStep(announcementTask, r.announceNewPayouts)),
+		requireScan(newStep("verify announcements", r.verifyAnnouncements)),
 		requireScan(func() {
 			r.runTask(ctx, "send payments", taskTimeout, r.sendPayments)
 			r.runTask(ctx, "raise fees", taskTimeout, r.raiseFees)

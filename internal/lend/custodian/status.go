@@ -188,7 +188,7 @@ func (c *custodian) countPayouts(s session) {
 			c.status.overduePayoutCount++
 		}
 	}
-	for _, p := range c.state.Payouts[:s.firstNewIndex] {
+	for _, p := range c.state.Payouts[:min(s.firstNewIndex, len(c.state.Payouts))] {
 		countPayout(p.OutputID, p.LocalHeight, p.attemptsByURL[s.url].reportedStatus)
 	}
 	for _, view := range s.newPayouts {

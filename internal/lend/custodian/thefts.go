@@ -94,7 +94,7 @@ func (c *custodian) checkSpends(ctx context.Context, s session) (lastErr error) 
 		}
 	}
 	if _, isFailing := c.status.failures[announcementTask]; !isFailing {
-		for _, view := range s.newPayouts[min(len(s.newPayouts), len(c.state.Payouts)-s.firstNewIndex):] {
+		for _, view := range s.newPayouts[min(len(s.newPayouts), max(0, len(c.state.Payouts)-s.firstNewIndex)):] {
 			isUnannounced[view.Deposit.OutputId] = true
 		}
 	}
