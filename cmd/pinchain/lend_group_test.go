@@ -68,7 +68,7 @@ func (n lyingNode) executeBesideHonestNodes(commandLine string) error {
 func (f *lendFixture) payRelease() wire.OutPoint {
 	deposit := f.creditDeposit()
 	f.requireOutput("release "+deposit.String()+" "+lendPayeeAddress, "DepositReleased")
-	f.MineBlocks(1, f.registerPayment(deposit, 350))
+	f.MineBlocks(1, f.getPayment(deposit))
 	return deposit
 }
 

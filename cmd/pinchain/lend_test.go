@@ -64,6 +64,10 @@ func (f *lendFixture) requireOutput(commandLine, expected string) string {
 	return output
 }
 
+func (f *lendFixture) formatPublicKey(accountIndex int) string {
+	return hex.EncodeToString(crypto.CompressPubkey(&f.Accounts[accountIndex].Key.PublicKey))
+}
+
 // payDepositAddress mines a deposit of one coin for account 0, and returns it as TXID:VOUT.
 func (f *lendFixture) payDepositAddress(confirmations int) string {
 	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
@@ -89,14 +93,13 @@ func TestLendCoversDepositToRelease(t *testing.T) {
 	f.requireOutput("repay all", "debt=0 DUSD")
 	f.requireOutput("release "+output+" "+lendPayeeAddress, "DepositReleased")
 	f.requireOutput("output "+output, "released")
-	f.requireOutput("refresh-payout "+output, "PayoutRefreshed")
 	f.AnchorHead()
 	require.Contains(t, f.requireOutput("payouts", "payout 0: payable"), "payee: "+lendPayeeAddress+" 1 coin")
 }
 
 func TestLendCoversOperationAndLiquidation(t *testing.T) {
 	f := newLendFixture(t)
-	f.requireOutput("add-custodian-key "+hex.EncodeToString(crypto.CompressPubkey(&f.Accounts[4].Key.PublicKey)), "keyVersion=1")
+	f.requireOutput("add-custodian-key "+f.formatPublicKey(4), "keyVersion=1")
 	output := f.payDepositAddress(6)
 	f.requireOutput("claim "+output, "DepositCredited")
 	f.requireOutput("borrow 32000", "Borrowed")
@@ -136,6 +139,17 @@ func TestLendErrorsNameTheCause(t *testing.T) {
 		{"configure --loan-to-value 700", "exceeds the maximum of 655.35%"},
 		{"configure --loan-to-value 0.7", "could be a fraction or a percentage"},
 		{"configure --max-pin-age 30", "--max-pin-age: invalid duration"},
+		{"configure --fee-rate-bounds 9..1", "expected MIN..MAX"},
+		{"configure --timelock 1000h", "InvalidParameter: delay"},
+		{"fee-rate 1.5", "invalid fee rate"},
+		{"fee-rate 201", "outside the bounds 1..200"},
+		{"cancel 12", "expected 64 hex digits"},
+		{"cancel " + strings.Repeat("A", 64), "is not scheduled"},
+		{"pause --safe 1", "does not have the pauser role"},
+		{"add-custodian-key", "give --signer-key and --cold-key"},
+		{"add-custodian-key --signer-key " + f.formatPublicKey(0), "there are 0 cold keys"},
+		{"add-custodian-key --cold-threshold 2 " + f.formatPublicKey(0), "excludes the --signer and --cold flags"},
+		{"deploy --admin 0x12 --deployment " + secondRecord, "--admin: "},
 		{"deploy", "--deployment must name a new file"},
 		{"deploy --loan-to-value 90 --deployment " + secondRecord, "loanToValueBps"},
 		{"status --dir " + t.TempDir(), "no devnet found"},

@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
@@ -19,17 +20,36 @@ func (f *lendFixture) startExternalPeer() string {
 	return " --genesis " + prooftest.WriteGenesis(f.t, f.Network) + " --external-peer " + peerstest.StartPeer(f.t, f.External, f.Pin).Address()
 }
 
+// getPayment returns the unmined payment of the payout of outpoint. Below contract version 4 it has a fee of 350 satoshis.
+func (f *lendFixture) getPayment(outpoint wire.OutPoint) *wire.MsgTx {
+	deployment, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(f.t, err)
+	reader, id := lend.NewReader(f, deployment), bitcoin.NewOutputID(outpoint)
+	payment, err := reader.GetPaymentTransaction(f.t.Context(), id)
+	require.NoError(f.t, err)
+	if payment != nil {
+		return payment
+	}
+	payout, err := reader.GetPayout(f.t.Context(), id)
+	require.NoError(f.t, err)
+	payment = lend.BuildPayment(outpoint, wire.NewTxOut(int64(payout.PayeeValue)-350, payout.PayeeScript))
+	if payout.SurplusValue > 0 {
+		payment.AddTxOut(wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
+	}
+	return payment
+}
+
 // spendRelease releases a deposit, and spends it with the transaction that editPayment makes of a correct payment.
 func (f *lendFixture) spendRelease(confirmations int, editPayment func(*wire.MsgTx)) string {
 	deposit := f.creditDeposit()
 	f.requireOutput("release "+deposit.String()+" "+lendPayeeAddress, "DepositReleased")
-	payment := f.registerPayment(deposit, 350)
+	payment := f.getPayment(deposit)
 	editPayment(payment)
 	f.MineBlocks(confirmations, payment)
 	return deposit.String()
 }
 
-func TestNoCommandReportsAStolenPayoutAsPaid(t *testing.T) {
+func TestNoCommandReportsAStolenEarlierPayoutAsPaid(t *testing.T) {
 	redirectPayment := func(payment *wire.MsgTx) { payment.TxOut[0].PkScript = lendtest.ListPayeeScripts()[0] }
 	for name, test := range map[string]struct {
 		confirmations int
@@ -40,7 +60,7 @@ func TestNoCommandReportsAStolenPayoutAsPaid(t *testing.T) {
 		"after the spent window": {lendtest.SpentWindow + 1, redirectPayment},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newLendFixture(t)
+			f := newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)
 			output := f.spendRelease(test.confirmations, test.editPayment)
 			_, err := f.runCommand("wait-payout --timeout 1m " + output)
 			require.ErrorContains(t, err, "may be stolen")
@@ -59,14 +79,28 @@ func TestNoCommandReportsAStolenPayoutAsPaid(t *testing.T) {
 }
 
 func TestPaymentWithTheHighestFeeIsFoundWithoutAnExternalPeer(t *testing.T) {
-	f := newLendFixture(t)
+	f := newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)
 	output := f.spendRelease(1, func(payment *wire.MsgTx) { payment.TxOut[0].Value = depositValue - lend.DefaultMaxFee })
 	f.requireOutput("wait-payout --timeout 1m "+output, "is paid")
 }
 
 func TestOldPaymentAndPaymentOfAnotherFormAreFoundAtAnExternalPeer(t *testing.T) {
-	f := newLendFixture(t)
+	f := newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)
 	f.spendRelease(lendtest.SpentWindow+1, func(*wire.MsgTx) {})
 	f.spendRelease(1, func(payment *wire.MsgTx) { payment.LockTime = 1 })
 	require.Contains(t, f.requireOutput("payouts"+f.startExternalPeer(), "payout 0: paid"), "payout 1: paid")
+}
+
+func TestTheftIsReportedWithoutAnExternalPeer(t *testing.T) {
+	f := newLendFixture(t)
+	output := f.spendRelease(1, func(payment *wire.MsgTx) { payment.TxOut[0].Value-- })
+	_, err := f.runCommand("wait-payout --timeout 1m " + output)
+	require.ErrorIs(t, err, lend.ErrStolen)
+	f.requireOutput("refresh-payout "+output, "status=STOLEN")
+	f.MineBlocks(lendtest.SpentWindow)
+	f.requireOutput("payouts", "payout 0: STOLEN")
+	f.requireOutput("keys", "0 false 0 0 coin 1 ")
+	report, err := f.runCommand("reconcile" + f.startExternalPeer())
+	require.Error(t, err)
+	require.Contains(t, report, "MISPAID: 1,")
 }

@@ -14,11 +14,15 @@ import (
 
 // newVersion2Fixture has a contract of version 2, and a spent window that covers lend.SettlementDepth.
 func newVersion2Fixture(t *testing.T) *lendFixture {
-	f := newLendFixtureAtNode(t, lendtest.NewNodeWithSpentWindow(t, 2*lend.SettlementDepth))
+	return newReleasedFixture(t, lendtest.NewNodeWithSpentWindow(t, 2*lend.SettlementDepth), lendtest.DeployVersion2)
+}
+
+func newReleasedFixture(t *testing.T, node *lendtest.Node, deploy lendtest.Deployer) *lendFixture {
+	f := newLendFixtureAtNode(t, node)
 	_, publicKey := btcec.PrivKeyFromBytes(crypto.FromECDSA(f.Accounts[3].Key))
 	parameters := lend.DefaultParameters(publicKey)
 	parameters.Risk.InterestRateBps, parameters.Risk.MaxPinAge = 0, 3600
-	deployment, err := lendtest.DeployVersion2(t.Context(), f, f.Accounts[0].Key, parameters)
+	deployment, err := deploy(t.Context(), f, f.Accounts[0].Key, parameters)
 	require.NoError(t, err)
 	require.NoError(t, deployment.Save(f.directory.LendPath()))
 	return f
@@ -41,17 +45,19 @@ func (f *lendFixture) requireUnsettled(expectedReason string) {
 	f.requireOutput("status", "contract version: 2")
 }
 
-// After an earlier upgrade, a reorg to a version whose fee is above the contract's search would give a second credit.
+// After an earlier upgrade, a reorg to a payment with another fee would give a second credit.
 func TestUpgradeWaitsUntilNoReorgCanExchangeAnUnregisteredPayment(t *testing.T) {
 	f := newVersion2Fixture(t)
-	payment := f.registerPayment(f.seizeDeposit(), lend.DefaultMaxFee+1)
+	payment := f.getPayment(f.seizeDeposit())
 	f.requireUnsettled("it is pending")
 	f.MineBlocks(lend.SettlementDepth-1, payment)
 	f.requireUnsettled("143 of 144 confirmations")
 	f.MineBlocks(1)
 	f.requireUnsettled("its surplus is not claimed")
 	f.requireOutput("claim "+payment.TxID()+":1", "DepositCredited")
-	f.requireOutput("release "+payment.TxID()+":1 "+lendPayeeAddress, "DepositReleased") // No output of its payment can be claimed.
+	f.requireOutput("release "+payment.TxID()+":1 "+lendPayeeAddress, "DepositReleased")
+	f.requireUnsettled("it is pending")
+	f.MineBlocks(lend.SettlementDepth, f.getPayment(wire.OutPoint{Hash: payment.TxHash(), Index: 1}))
 	f.requireOutput("upgrade", "Upgraded")
 }
 
@@ -72,6 +78,7 @@ func TestUpgradeIgnoresOnlyTheNamedPayoutAndCanBeRepeated(t *testing.T) {
 	require.ErrorIs(t, err, lend.ErrUnsettled)
 	f.requireOutput("upgrade --ignore-payout "+seized.String(), "Upgraded")
 	f.requireOutput("upgrade", "Upgraded")
+	f.requireOutput("reissue-payout "+seized.String(), "PayoutReissued")
 }
 
 func TestCommandsWarnOfAnOutdatedContract(t *testing.T) {
@@ -80,6 +87,8 @@ func TestCommandsWarnOfAnOutdatedContract(t *testing.T) {
 	for _, commandLine := range []string{"status", "position", "mint 1"} {
 		f.requireOutput(commandLine, warning)
 	}
+	_, err := f.runCommand("configure --timelock 1h")
+	require.ErrorIs(t, err, lend.ErrContractOutdated)
 	f.requireOutput("upgrade", "Upgraded")
-	require.NotContains(t, f.requireOutput("status", "contract version: 3"), "Warning")
+	require.NotContains(t, f.requireOutput("status", "contract version: 4"), "Warning")
 }

@@ -3,7 +3,14 @@ pragma solidity ^0.8.28;
 
 import {IExternalChain} from "../src/IExternalChain.sol";
 import {DolmenLend} from "../src/lend/DolmenLend.sol";
-import {DepositState, DepositView, MAX_POSITION_DEPOSITS, PayoutStatus, PayoutView, PositionView} from "../src/lend/LendTypes.sol";
+import {
+    DepositState,
+    DepositView,
+    MAX_POSITION_DEPOSITS,
+    PayoutStatus,
+    PayoutView,
+    PositionView
+} from "../src/lend/LendTypes.sol";
 import {ACCOUNT_COUNT, Payment, selectAccount} from "./LendEnvironment.sol";
 import {LendHandler} from "./LendHandler.sol";
 

@@ -96,7 +96,7 @@ func TestKeyRotationKeepsEarlierAddressesValid(t *testing.T) {
 	earlier := f.confirmPayment(coin)
 	_, newKey := btcec.PrivKeyFromBytes([]byte{2})
 	require.NoError(t, f.deployment.CheckCurrent(ctx, f.Node))
-	f.requireSuccess(f.operator.AddCustodianKey(ctx, newKey))
+	f.requireSuccess(f.operator.AddCustodianKey(ctx, lend.NewSingleKeySet(newKey)))
 	require.ErrorContains(t, f.deployment.CheckCurrent(ctx, f.Node), "custodian_keys")
 
 	f.scheme.KeyVersion, f.scheme.Keys = 1, lend.NewSingleKeySet(newKey)

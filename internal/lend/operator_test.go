@@ -19,16 +19,27 @@ func TestEachRolePermitsOnlyItsOperations(t *testing.T) {
 	operationsByRole := map[lend.Role][]operation{
 		lend.RoleAdmin: {
 			func() (*types.Receipt, error) { return c.SetParameters(ctx, f.parameters.Risk) },
-			func() (*types.Receipt, error) { return c.AddCustodianKey(ctx, custodianKey.PubKey()) },
+			func() (*types.Receipt, error) { return c.AddCustodianKey(ctx, f.parameters.Keys) },
 			func() (*types.Receipt, error) { return c.SetKeyRetired(ctx, 0, false) },
 			func() (*types.Receipt, error) {
 				return c.MigrateDeposit(ctx, f.getPosition().Deposits[0].OutputId, migrationFee)
 			},
-			func() (*types.Receipt, error) { return c.ForcePrice(ctx, f.parameters.Price) },
+			func() (*types.Receipt, error) {
+				f.requireSuccess(f.operator.ApproveForcedPrice(ctx, f.parameters.Price))
+				return c.ForcePrice(ctx, f.parameters.Price)
+			},
+			func() (*types.Receipt, error) { return c.SetFeeRateBounds(ctx, f.parameters.FeeRateBounds) },
+			func() (*types.Receipt, error) { return c.SetPriceQuorum(ctx, 1) },
+			func() (*types.Receipt, error) { return c.SetTimelock(ctx, 0) },
 			func() (*types.Receipt, error) { return c.SetMaxPriceChange(ctx, 100) },
 			func() (*types.Receipt, error) { return c.GrantRole(ctx, lend.RolePauser, f.borrower.Address()) },
 		},
-		lend.RolePriceFeed: {func() (*types.Receipt, error) { return c.SetPrice(ctx, f.parameters.Price) }},
+		lend.RoleGuardian: nil,
+		lend.RolePriceFeed: {
+			func() (*types.Receipt, error) { return c.SetPrice(ctx, f.parameters.Price) },
+			func() (*types.Receipt, error) { return c.ApproveForcedPrice(ctx, f.parameters.Price) },
+			func() (*types.Receipt, error) { return c.SetFeeRate(ctx, 7) },
+		},
 		lend.RoleTreasurer: {
 			func() (*types.Receipt, error) { return c.WithdrawPool(ctx, c.Address(), common.Big1) },
 			func() (*types.Receipt, error) { return c.FundPool(ctx, common.Big1) },
@@ -71,6 +82,17 @@ func TestPauseKeepsRepaymentsAndRechecksAvailable(t *testing.T) {
 	f.checkCollateral()
 	f.requireSuccess(f.operator.Unpause(ctx))
 	f.requireSuccess(f.borrowTokens(10))
+}
+
+func TestPauseDoesNotHoldTheDepositsOfAnAccountWithoutDebt(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	id, small := f.creditDeposits(coin).getID(0), f.confirmPayment(5000).getOutpoint(0)
+	f.requireSuccess(f.borrowTokens(10))
+	f.requireSuccess(f.operator.Pause(ctx))
+	f.requireRevert("EnforcedPause")(f.borrower.ReleaseSmallOutput(ctx, 0, small, payeeScript))
+	f.requireSuccess(f.borrower.Repay(ctx, f.borrower.Address(), lend.NewAmount(10)))
+	f.requireSuccess(f.borrower.ReleaseSmallOutput(ctx, 0, small, payeeScript))
+	f.requireSuccess(f.borrower.RequestRelease(ctx, id, payeeScript))
 }
 
 func TestLoansAreLimitedByThePool(t *testing.T) {

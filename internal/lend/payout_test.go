@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/mempool"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
@@ -31,6 +34,13 @@ func (f *fixture) requirePayout(expected lend.PayoutStatus, id bitcoin.OutputID)
 	require.Equal(f.t, expected, lend.PayoutStatus(payout.Status))
 	require.Equal(f.t, payeeScript, payout.PayeeScript)
 	return payout
+}
+
+// getPayment returns nil for a payout from before contract version 4.
+func (f *fixture) getPayment(id bitcoin.OutputID) *wire.MsgTx {
+	transaction, err := f.operator.GetPaymentTransaction(f.t.Context(), id)
+	require.NoError(f.t, err)
+	return transaction
 }
 
 func TestReleaseKeepsTheDebtWithinTheLimit(t *testing.T) {
@@ -93,7 +103,7 @@ func TestPaidReleaseThatBecomesUnspentNeverCountsAgain(t *testing.T) {
 	f.AnchorHead()
 	f.requirePayout(lend.PayoutPayable, id)
 	fork := f.Pin
-	f.MineBlocks(1, deposit.newSpend(0))
+	f.MineBlocks(1, f.getPayment(id))
 	f.requirePayout(lend.PayoutPaid, id)
 
 	f.reorganizeChain(fork)
@@ -104,13 +114,93 @@ func TestPaidReleaseThatBecomesUnspentNeverCountsAgain(t *testing.T) {
 	f.requireRevert("UnexpectedDepositState")(f.borrower.ReinstateDeposit(ctx, id))
 	f.requireRevert("UnexpectedDepositState")(f.borrower.RequestRelease(ctx, id, make([]byte, 22)))
 
-	f.MineBlocks(lendtest.SpentWindow+1, deposit.newSpend(0))
+	f.MineBlocks(lendtest.SpentWindow+1, f.getPayment(id))
 	payouts, err := f.operator.ListPayouts(ctx, 0)
 	require.NoError(t, err)
 	require.Equal(t, []contracts.PayoutView{f.requirePayout(lend.PayoutPaid, id)}, payouts)
 	payouts, err = f.operator.ListPayouts(ctx, 2)
 	require.NoError(t, err)
 	require.Empty(t, payouts)
+}
+
+func TestRecordedOutcomeOutlastsTheSpentWindowButNotItsBlock(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	deposits := f.creditDeposits(coin, coin, coin, coin)
+	for vout := range 4 {
+		f.requireSuccess(f.borrower.RequestRelease(ctx, deposits.getID(vout), payeeScript))
+	}
+	requireStatuses := func(expected ...lend.PayoutStatus) {
+		t.Helper()
+		for vout, status := range expected {
+			f.requirePayout(status, deposits.getID(vout))
+		}
+	}
+	// Without an unspent output, the precompile forgets a payment.
+	spendOutputs := func(transaction *wire.MsgTx) *wire.MsgTx {
+		outpoints := []wire.OutPoint{bitcointest.GetOutpoint(transaction, 0), bitcointest.GetOutpoint(transaction, 1)}
+		return bitcointest.NewTransaction(outpoints, bitcointest.NewOutput(1))
+	}
+	fork, recorded, proved := f.Pin, f.getPayment(deposits.getID(0)), f.getPayment(deposits.getID(2))
+	f.MineBlocks(1, recorded, deposits.newSpend(1), proved, deposits.newSpend(3), spendOutputs(recorded), spendOutputs(proved))
+	block := f.Pin
+	requireStatuses(lend.PayoutPaid, lend.PayoutStolen, lend.PayoutPaid, lend.PayoutStolen)
+	f.requireSuccess(f.thirdParty.RefreshPayout(ctx, deposits.getID(0)))
+	f.requireSuccess(f.thirdParty.RefreshPayout(ctx, deposits.getID(1)))
+	f.MineBlocks(lendtest.SpentWindow)
+	requireStatuses(lend.PayoutPaid, lend.PayoutStolen, lend.PayoutUnproven, lend.PayoutUnproven)
+
+	f.requireSuccess(f.thirdParty.ProvePayout(ctx, deposits.getID(2), block.Ref.Height, btcutil.NewBlock(block.MsgBlock), 3))
+	f.requireRevert("InvalidMerkleProof")(f.thirdParty.ProvePayout(ctx, deposits.getID(3), block.Ref.Height, btcutil.NewBlock(block.MsgBlock), 4))
+	requireStatuses(lend.PayoutPaid, lend.PayoutStolen, lend.PayoutPaid, lend.PayoutUnproven)
+
+	f.reorganizeChain(fork)
+	requireStatuses(slices.Repeat([]lend.PayoutStatus{lend.PayoutPending}, 4)...)
+	f.MineBlocks(1, deposits.newSpend(0), f.getPayment(deposits.getID(1)))
+	requireStatuses(lend.PayoutStolen, lend.PayoutPaid)
+}
+
+func TestSignedPaymentHasTheFeeRateOfItsCreation(t *testing.T) {
+	const feeRate = 20
+	f, ctx := newFixture(t), t.Context()
+	for _, signerKeys := range [][]*btcec.PrivateKey{{custodianKey}, lendtest.DeriveKeys(0).Signers[1:]} {
+		deposit := f.confirmPayment(coin)
+		f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+		f.requireSuccess(f.operator.SetFeeRate(ctx, feeRate))
+		f.requireSuccess(f.borrower.RequestRelease(ctx, deposit.getID(0), payeeScript))
+		f.requireSuccess(f.operator.SetFeeRate(ctx, 2*feeRate))
+		transaction := f.getPayment(deposit.getID(0))
+		require.NoError(t, f.scheme.SignSpend(transaction, f.borrower.Address(), coin, signerKeys...))
+		require.NoError(t, lendtest.VerifyInput(transaction, 0, deposit.TxOut[0]))
+		require.EqualValues(t, 3, transaction.Version)
+		require.Equal(t, wire.NewTxOut(lend.AnchorValue, txscript.PayToAnchorScript), transaction.TxOut[1])
+		paidBytes := (coin - transaction.TxOut[0].Value - lend.AnchorValue) / feeRate
+		excessBytes := paidBytes - mempool.GetTxVirtualSize(btcutil.NewTx(transaction))
+		require.True(t, excessBytes >= 0 && excessBytes <= 2, "the fee covers %d more virtual bytes than the transaction has", excessBytes)
+		f.addKey()
+	}
+}
+
+func TestPaymentNeverHasAnOutputBelowTheDustLimit(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.operator.SetFeeRate(ctx, 200))
+	listValues := func(id bitcoin.OutputID) (values []int64) {
+		for _, output := range f.getPayment(id).TxOut {
+			values = append(values, output.Value)
+		}
+		return values
+	}
+	deposits := f.creditDeposits(10_000, 100_000)
+	f.requireSuccess(f.borrower.RequestRelease(ctx, deposits.getID(0), payeeScript))
+	require.Equal(t, []int64{lend.MinOutputValue, lend.AnchorValue}, listValues(deposits.getID(0)))
+
+	// The liquidator's share of 26,250 satoshis cannot pay the 175 virtual bytes, so the surplus pays the rest.
+	f.requireSuccess(f.borrowTokens(10))
+	f.parameters.Risk.LoanToValueBps, f.parameters.Risk.LiquidationThresholdBps = 1000, 1000
+	f.requireSuccess(f.operator.SetParameters(ctx, f.parameters.Risk))
+	f.setPrice(40_000)
+	f.requireSuccess(f.liquidateDeposit(deposits.getID(1)))
+	require.Equal(t, []int64{100_000 - 200*175 - lend.AnchorValue, lend.AnchorValue}, listValues(deposits.getID(1)))
+	require.Equal(t, deposits.TxOut[1].PkScript, f.getPayment(deposits.getID(1)).TxOut[0].PkScript)
 }
 
 func TestPayoutIsUnpayableUntilItsOutputReturns(t *testing.T) {
@@ -121,12 +211,11 @@ func TestPayoutIsUnpayableUntilItsOutputReturns(t *testing.T) {
 	f.AnchorHead()
 	f.reorganizeChain(deposit.parent)
 	f.requirePayout(lend.PayoutUnpayable, id)
-	f.requireRevert("OutputNotObservable")(f.thirdParty.RefreshPayout(ctx, id))
+	f.requireRevert("PayoutNotSettled")(f.thirdParty.RefreshPayout(ctx, id))
 
 	f.MineBlocks(1, deposit.MsgTx)
 	f.requirePayout(lend.PayoutPayable, id)
-	f.requireSuccess(f.thirdParty.RefreshPayout(ctx, id))
-	f.MineBlocks(lendtest.SpentWindow+1, deposit.newSpend(0))
+	f.MineBlocks(lendtest.SpentWindow+1, f.getPayment(id))
 	f.requirePayout(lend.PayoutPaid, id)
 }
 
@@ -149,9 +238,9 @@ func TestLiquidationPaysTheBonusAndReturnsTheSurplus(t *testing.T) {
 	payout := f.requirePayout(lend.PayoutPending, id)
 	require.EqualValues(t, 96_000_000, payout.PayeeValue) // 32,000 * 1.05 / 35,000 coins
 
-	spend := deposit.newSpend(0, wire.NewTxOut(int64(payout.SurplusValue), payout.SurplusScript))
+	spend := f.getPayment(id)
 	f.MineBlocks(6, spend)
-	f.requireSuccess(f.claimDeposit(f.borrower, bitcointest.GetOutpoint(spend, 0)))
+	f.requireSuccess(f.claimDeposit(f.borrower, bitcointest.GetOutpoint(spend, 1)))
 	require.EqualValues(t, 4_000_000, f.getPosition().Collateral)
 }
 

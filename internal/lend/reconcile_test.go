@@ -1,6 +1,7 @@
 package lend_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -38,7 +39,12 @@ func (f *fixture) requireResults(expected resultsByOutpoint, accounts ...common.
 }
 
 func TestReconciliationClassifiesEachOutput(t *testing.T) {
-	f := newFixture(t)
+	for _, deploy := range []lendtest.Deployer{lendtest.DeployVersion3, lend.Deploy} {
+		checkClassification(t, newVersionFixture(t, deploy))
+	}
+}
+
+func checkClassification(t *testing.T, f *fixture) {
 	deposits := f.creditDeposits(coin, coin, coin, coin, coin, coin)
 	for vout := 2; vout < 6; vout++ {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(vout), payeeScript))
@@ -46,7 +52,7 @@ func TestReconciliationClassifiesEachOutput(t *testing.T) {
 	newSpend := func(vout int, output *wire.TxOut) *wire.MsgTx {
 		return bitcointest.NewTransaction([]wire.OutPoint{deposits.getOutpoint(vout)}, output)
 	}
-	f.MineBlocks(1, deposits.newSpend(1), newSpend(3, wire.NewTxOut(coin-maxFee, payeeScript)),
+	f.MineBlocks(1, deposits.newSpend(1), cmp.Or(f.getPayment(deposits.getID(3)), newSpend(3, wire.NewTxOut(coin-maxFee, payeeScript))),
 		newSpend(4, wire.NewTxOut(coin-maxFee-1, payeeScript)), newSpend(5, bitcointest.NewOutput(coin)))
 	unclaimed, orphaned := f.confirmPayment(coin), f.creditDeposits(coin)
 	f.reorganizeChain(orphaned.parent)

@@ -27,6 +27,6 @@ func (n overlappingNode) SendTransactionVerified(ctx context.Context, transactio
 
 func TestRecordedOutputWithOverlappingValuesIsRefused(t *testing.T) {
 	f := newFixture(t)
-	_, _, err := lend.NewClient(overlappingNode{f.Node}, f.deployment, f.Accounts[0].Key).RecordPayoutViews(t.Context(), 0)
+	_, err := lend.NewClient(overlappingNode{f.Node}, f.deployment, f.Accounts[0].Key).NewVerifiedReader().ListPayouts(t.Context(), 0)
 	require.ErrorContains(t, err, "overlap")
 }

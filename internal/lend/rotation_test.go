@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
@@ -19,10 +18,13 @@ const migrationFee = 300
 
 // addKey makes a new key version the one of f.scheme.
 func (f *fixture) addKey() {
-	_, key := btcec.PrivKeyFromBytes([]byte{f.scheme.KeyVersion + 2})
-	f.requireSuccess(f.operator.AddCustodianKey(f.t.Context(), key))
-	f.borrower.Deployment.CustodianKeys = append(f.borrower.Deployment.CustodianKeys, key.SerializeCompressed())
-	f.scheme.KeyVersion, f.scheme.Keys = f.scheme.KeyVersion+1, lend.NewSingleKeySet(key)
+	keys := lendtest.DeriveKeys(f.scheme.KeyVersion).Set
+	if version, _ := f.operator.GetVersion(f.t.Context()); version < lend.FixedPaymentVersion {
+		keys = lend.NewSingleKeySet(keys.Signers.Keys[0])
+	}
+	f.requireSuccess(f.operator.AddCustodianKey(f.t.Context(), keys))
+	f.borrower.Deployment.CustodianKeys = append(f.borrower.Deployment.CustodianKeys, keys.Encode())
+	f.scheme.KeyVersion, f.scheme.Keys = f.scheme.KeyVersion+1, keys
 }
 
 // migrateDeposit returns the unmined migration of an output of deposit.
@@ -30,7 +32,12 @@ func (f *fixture) migrateDeposit(deposit payment, vout int) payment {
 	f.t.Helper()
 	f.requireSuccess(f.operator.MigrateDeposit(f.t.Context(), deposit.getID(vout), migrationFee))
 	output := wire.NewTxOut(deposit.TxOut[vout].Value-migrationFee, f.scheme.BuildOutputScript(f.borrower.Address()))
-	return payment{lend.BuildPayment(deposit.getOutpoint(vout), output), f.Pin}
+	migration := f.getPayment(deposit.getID(vout))
+	if migration == nil {
+		migration = lend.BuildPayment(deposit.getOutpoint(vout), output)
+	}
+	require.Equal(f.t, output, migration.TxOut[0])
+	return payment{migration, f.Pin}
 }
 
 func TestRetiredKeyIsNotCreditedAndKeepsItsCollateral(t *testing.T) {
@@ -106,6 +113,16 @@ func TestSpendOutsideTheMigrationImpairsTheSuccessor(t *testing.T) {
 	}
 }
 
+func TestTheftOfAPredecessorIsTheTheftOfItsReleasedSuccessor(t *testing.T) {
+	f := newFixture(t)
+	deposit := f.creditDeposits(coin)
+	f.addKey()
+	successorID := f.migrateDeposit(deposit, 0).getID(0)
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), successorID, payeeScript))
+	f.MineBlocks(1, deposit.newSpend(0))
+	f.requirePayout(lend.PayoutStolen, successorID)
+}
+
 func TestSuccessorIsLiquidatedBeforeItsMigrationIsMined(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	deposits := f.creditDeposits(10_000, coin)
@@ -121,7 +138,7 @@ func TestSuccessorIsLiquidatedBeforeItsMigrationIsMined(t *testing.T) {
 	f.AnchorHead()
 	f.requirePayout(lend.PayoutPayable, migration.getID(0))
 
-	fork, spend := f.Pin, lend.BuildPayment(migration.getOutpoint(0), wire.NewTxOut(coin-maxFee, payeeScript))
+	fork, spend := f.Pin, f.getPayment(migration.getID(0))
 	f.MineBlocks(lendtest.SpentWindow+1, migration.MsgTx, spend)
 	f.requirePayout(lend.PayoutPaid, migration.getID(0))
 	f.requireResults(resultsByOutpoint{deposits.getOutpoint(0): reconcile.Held, deposits.getOutpoint(1): reconcile.Migrated, migration.getOutpoint(0): reconcile.Paid})
@@ -134,8 +151,9 @@ func TestMigrationFeeIsBoundedAndCausesNoLiquidation(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	id := f.creditDeposits(coin).getID(0)
 	f.requireSuccess(f.borrowTokens(32_000))
+	f.requireRevert("AlreadyMigrated")(f.operator.MigrateDeposit(ctx, id, migrationFee))
 	f.addKey()
-	f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, id, 0))
+	f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, id, lend.AnchorValue))
 	f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, id, coin/10+1))
 	f.setPrice(40_000) // exactly at the threshold
 	f.requireRevert("PositionLiquidatable")(f.operator.MigrateDeposit(ctx, id, migrationFee))

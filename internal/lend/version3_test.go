@@ -17,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings(t *testing.T) {
@@ -43,6 +42,7 @@ func TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings(t *testing.T) {
 	f.requireAccounts(f.borrower.Address())
 	f.requireRevert("PriceChangeTooLarge")(f.feedPrice(44_999))
 	f.requireSuccess(f.feedPrice(45_000))
+	f.addKey()
 	f.migrateDeposit(migration, 0)
 }
 
@@ -60,7 +60,7 @@ func TestUpdateOfParametersNeverHidesAConcurrentChange(t *testing.T) {
 				return err
 			})
 			require.ErrorContains(t, err, "changed the parameters")
-			require.Equal(t, name == "version 3", lend.IsRevert(err, "ParametersChanged"))
+			require.Equal(t, name >= "version 3", lend.IsRevert(err, "ParametersChanged"))
 		})
 	}
 }
@@ -162,6 +162,7 @@ func TestPageThatExceedsTheGasLimitIsReadInParts(t *testing.T) {
 func TestAuditThatExceedsTheGasLimitIsSentInParts(t *testing.T) {
 	f := newFixture(t)
 	accounts, deposits := f.buildLoanBook(1, lend.MaxPositionDeposits)
+	f.addKey()
 	for vout := range lend.MaxPositionDeposits {
 		f.migrateDeposit(deposits, vout)
 	}
@@ -177,6 +178,7 @@ func TestConfirmedMigrationsDoNotAddToTheCostOfARecheck(t *testing.T) {
 	deposit := f.creditDeposits(coin)
 	var gasUses []uint64
 	for range 3 {
+		f.addKey()
 		deposit = f.migrateDeposit(deposit, 0)
 		f.MineBlocks(lend.MinConfirmations, deposit.MsgTx)
 		gasUses = append(gasUses, f.ExecuteCalls(0, &f.deployment.Lend, binding.PackGetPosition(f.borrower.Address()))[0].GasUsed)
@@ -184,23 +186,19 @@ func TestConfirmedMigrationsDoNotAddToTheCostOfARecheck(t *testing.T) {
 	require.Equal(t, gasUses[0], gasUses[2])
 }
 
-func TestMovedAndPaidPayoutNeverReadsUnpayable(t *testing.T) {
-	f := newFixture(t)
+func TestMovedAndPaidEarlierPayoutNeverReadsUnpayable(t *testing.T) {
+	f := newVersionFixture(t, lendtest.DeployVersion3)
 	moved, orphaned := f.creditDeposits(coin), f.creditDeposits(coin)
 	for _, deposit := range []payment{moved, orphaned} {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposit.getID(0), payeeScript))
 	}
+	f.requireSuccess(f.operator.UpgradeContract(t.Context()))
 	f.reorganizeChain(moved.parent, moved.MsgTx, moved.newSpend(0))
 	block := f.Pin.Ancestor(moved.parent.Ref.Height + 1)
 	for ; f.Pin.Ref.Height < block.Ref.Height+lendtest.SpentWindow; f.MineBlocks(1) {
 		f.requirePayout(lend.PayoutPaid, moved.getID(0))
 		f.requirePayout(lend.PayoutUnpayable, orphaned.getID(0))
 	}
-	view, err := f.operator.GetPayout(t.Context(), moved.getID(0))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "status without a proof", func(t testing.TB) {
-		require.Equal(t, lend.PayoutPaid, lend.PayoutStatus(view.Status), "status without a proof")
-	})
 	for _, deposit := range []payment{moved, orphaned} {
 		output, err := f.operator.GetOutput(t.Context(), deposit.getOutpoint(0))
 		require.NoError(t, err)

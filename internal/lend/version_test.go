@@ -7,7 +7,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
@@ -44,13 +43,18 @@ func TestUpgradeOfTheReleasedContractKeepsAndListsItsLoanBook(t *testing.T) {
 	require.Equal(t, expectedPosition, f.getPosition())
 	require.Equal(t, expectedPayout, f.requirePayout(lend.PayoutPending, deposits.getID(0)))
 	f.requireRevert("PriceChangeTooLarge")(f.feedPrice(5))
+	f.addKey()
 	f.requireSuccess(f.operator.MigrateDeposit(ctx, deposits.getID(1), migrationFee))
 }
 
 func TestInterruptedUpgradeHidesNoAccountAndCanBeRepeated(t *testing.T) {
 	f := newVersionFixture(t, lendtest.DeployReleased)
 	f.creditDeposits(coin)
-	implementation := f.ExecuteCalls(0, nil, common.FromHex(contracts.DolmenLendMetaData.Bin))[0].ContractAddress
+	other := &fixture{Node: f.Node, t: t}
+	var err error
+	other.deployment, err = lend.Deploy(t.Context(), f.Node, f.Accounts[0].Key, f.parameters)
+	require.NoError(t, err)
+	implementation := requireOneEvent(t, f.requireSuccess(other.newClient(0).UpgradeContract(t.Context())), binding.UnpackUpgradedEvent).Implementation
 	require.Equal(t, types.ReceiptStatusSuccessful, f.ExecuteCalls(0, &f.deployment.Lend, binding.PackUpgradeToAndCall(implementation, nil))[0].Status)
 	initializer := binding.PackInitialize(f.thirdParty.Address(), f.deployment.Token, f.deployment.CustodianKeys[0], f.parameters.Risk)
 	for _, receipt := range f.ExecuteCalls(2, &f.deployment.Lend, initializer, binding.PackCompleteUpgrade(), binding.PackAddAccounts(nil)) {
@@ -60,7 +64,7 @@ func TestInterruptedUpgradeHidesNoAccountAndCanBeRepeated(t *testing.T) {
 	f.requireAccounts(f.borrower.Address())
 
 	f.PruneHistory()
-	_, err := f.operator.UpgradeContract(t.Context())
+	_, err = f.operator.UpgradeContract(t.Context())
 	require.ErrorIs(t, err, lend.ErrAccountsPruned)
 	f.requireSuccess(f.operator.UpgradeContract(t.Context(), f.borrower.Address()))
 	f.requireAccounts(f.borrower.Address())
@@ -75,6 +79,6 @@ func TestReturningBorrowerIsListedOnce(t *testing.T) {
 
 func TestDefaultPinAgeFollowsTheBlockInterval(t *testing.T) {
 	for network, expectedSeconds := range map[bitcoin.Network]uint32{bitcoin.Regtest: 30, bitcoin.Retarget: 30, bitcoin.Mainnet: 9000} {
-		require.Equal(t, expectedSeconds, lend.NewParameters(nil, network).Risk.MaxPinAge, network)
+		require.Equal(t, expectedSeconds, lend.NewParameters(lend.KeySet{}, network).Risk.MaxPinAge, network)
 	}
 }

@@ -169,7 +169,7 @@ func (r *syntheticRun) writeRecord(path string) {
 		block := newSyntheticBlock(height, parentHash, pin)
 		now := getPollTime(2 * height)
 		chain.SetPin(pin)
-		model.StartBlock(block.Header.Time, height%blocksPerPin == 0)
+		model.StartBlock(height, block.Header.Time, height%blocksPerPin == 0)
 		for _, planned := range r.generateCalls(random) {
 			sender := r.pickBorrower(random)
 			transaction := types.NewTx(&types.DynamicFeeTx{Nonce: nonces[sender], To: planned.To, Data: planned.Data})
