@@ -43,6 +43,10 @@ func (n serializedNode) EstimateGas(ctx context.Context, message ethereum.CallMs
 	return callSerially(ctx, n, func() (uint64, error) { return n.Node.EstimateGas(ctx, message) })
 }
 
+func (n serializedNode) HeaderByNumber(ctx context.Context, number *big.Int) (*types.Header, error) {
+	return callSerially(ctx, n, func() (*types.Header, error) { return n.Node.HeaderByNumber(ctx, number) })
+}
+
 func (n serializedNode) PendingNonceAt(ctx context.Context, account common.Address) (uint64, error) {
 	return callSerially(ctx, n, func() (uint64, error) { return n.Node.PendingNonceAt(ctx, account) })
 }

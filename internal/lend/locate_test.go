@@ -49,7 +49,7 @@ func TestOldOutputWithAHighIndexIsFoundByItsTxid(t *testing.T) {
 }
 
 func TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne(t *testing.T) {
-	f := newFixture(t)
+	f := newVersionFixture(t, lendtest.DeployVersion3)
 	moved, orphaned := f.creditDeposits(coin), f.creditDeposits(coin)
 	for _, id := range []bitcoin.OutputID{moved.getID(0), orphaned.getID(0)} {
 		f.requireSuccess(f.borrower.RequestRelease(t.Context(), id, payeeScript))

@@ -121,6 +121,7 @@ func TestFaultyFirstNodeCannotPreventAnOperation(t *testing.T) {
 			f := newFixture(t)
 			id, group := f.creditDeposits(coin).getID(0), f.newGroup(faulty)
 			require.NoError(t, f.deployment.CheckCurrent(t.Context(), group))
+			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).AddCustodianKey(t.Context(), f.parameters.Keys))
 			f.requireSuccess(lend.NewClient(group, f.deployment, f.Accounts[0].Key).MigrateDeposit(t.Context(), id, migrationFee))
 		})
 	}

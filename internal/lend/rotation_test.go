@@ -31,7 +31,9 @@ func (f *fixture) addKey() {
 func (f *fixture) migrateDeposit(deposit payment, vout int) payment {
 	f.t.Helper()
 	f.requireSuccess(f.operator.MigrateDeposit(f.t.Context(), deposit.getID(vout), migrationFee))
-	output := wire.NewTxOut(deposit.TxOut[vout].Value-migrationFee, f.scheme.BuildOutputScript(f.borrower.Address()))
+	view, err := f.operator.GetDeposit(f.t.Context(), deposit.getOutpoint(vout))
+	require.NoError(f.t, err)
+	output := wire.NewTxOut(deposit.TxOut[vout].Value-migrationFee, f.scheme.BuildOutputScript(view.Account))
 	migration := f.getPayment(deposit.getID(vout))
 	if migration == nil {
 		migration = lend.BuildPayment(deposit.getOutpoint(vout), output)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -100,9 +101,14 @@ func (w *workload) pickOutpoint() wire.OutPoint {
 	return outpoint
 }
 
-func (w *workload) pickClaim() contracts.DepositClaim {
-	outpoint := w.pickOutpoint()
-	return contracts.DepositClaim{Account: w.Accounts[w.ownerIndexes[outpoint]].Address, Txid: bitcoin.ToDisplayOrder(outpoint.Hash), Vout: outpoint.Index}
+// listClaims returns the claim of each output of a payment.
+func (w *workload) listClaims(txid chainhash.Hash) (claims []contracts.DepositClaim) {
+	for _, outpoint := range w.outpoints {
+		if outpoint.Hash == txid {
+			claims = append(claims, contracts.DepositClaim{Account: w.Accounts[w.ownerIndexes[outpoint]].Address, Txid: bitcoin.ToDisplayOrder(txid), Vout: outpoint.Index})
+		}
+	}
+	return claims
 }
 
 func (w *workload) pickSeizure() contracts.Seizure {
@@ -205,7 +211,7 @@ func (w *workload) callLendFunctions() {
 			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), math.MaxBig256, pickElement(w.random, payeeScripts...)),
 			lendBinding.PackLiquidate(bitcoin.NewOutputID(outpoint), w.pickAmount(), payeeScripts[0]),
 			lendBinding.PackRequestRelease(bitcoin.NewOutputID(outpoint), pickElement(w.random, payeeScripts...)),
-			lendBinding.PackClaimDeposits([]contracts.DepositClaim{w.pickClaim(), w.pickClaim(), w.pickClaim()}),
+			lendBinding.PackClaimDeposits(w.listClaims(outpoint.Hash)),
 			lendBinding.PackLiquidateDeposits([]contracts.Seizure{w.pickSeizure(), w.pickSeizure()}, pickElement(w.random, payeeScripts...)),
 			lendBinding.PackSetFeeRate(pickElement[uint16](w.random, 0, 1, 30, 200, 201)),
 			lendBinding.PackRefreshPayout(bitcoin.NewOutputID(outpoint)),
