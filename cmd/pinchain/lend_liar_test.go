@@ -141,21 +141,22 @@ func TestOnlyNodeCannotOmitAMigration(t *testing.T) {
 }
 
 func TestRetirementWaitsForTheReleaseOfASmallSurplus(t *testing.T) {
-	f := newLendFixture(t)
-	surplus, seized := wire.NewTxOut(1_000, f.getDepositScript()), f.creditDeposit()
-	for _, commandLine := range []string{"borrow 33333", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
-		f.requireOutput(commandLine, "receipt verified")
-	}
-	payment := lend.BuildPayment(seized, surplus)
-	f.addKey()
-	f.MineBlocks(lend.MinConfirmations, payment)
-	_, err := f.runCommand("retire-custodian-key 0")
-	require.ErrorContains(t, err, "1 liquidations owe a surplus")
-	const countWordIndex = 1
-	err = lyingNode{lendFixture: f, viewName: "listPayouts", wordIndex: countWordIndex}.executeCommand("retire-custodian-key 0")
-	require.ErrorContains(t, err, "1 liquidations owe a surplus", "the only node hides the payout")
-	f.requireOutput("release "+payment.TxID()+":0 "+lendPayeeAddress, "DepositReleased")
-	f.requireOutput("retire-custodian-key 0", "retired=true")
+	runAtVersions3And4(t, func(t *testing.T, f *lendFixture) {
+		seized := f.creditDeposit()
+		for _, commandLine := range []string{"borrow 33333", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+			f.requireOutput(commandLine, "receipt verified")
+		}
+		payment := f.getPayment(seized)
+		f.addKey()
+		f.MineBlocks(lend.MinConfirmations, payment)
+		_, err := f.runCommand("retire-custodian-key 0")
+		require.ErrorContains(t, err, "1 liquidations owe a surplus")
+		const countWordIndex = 1
+		err = lyingNode{lendFixture: f, viewName: "listPayouts", wordIndex: countWordIndex}.executeCommand("retire-custodian-key 0")
+		require.ErrorContains(t, err, "1 liquidations owe a surplus", "the only node hides the payout")
+		f.requireOutput("release "+payment.TxID()+":1 "+lendPayeeAddress, "DepositReleased")
+		f.requireOutput("retire-custodian-key 0", "retired=true")
+	})
 }
 
 func TestReleaseRefusesAnAddressThatDecodesToAnother(t *testing.T) {
@@ -165,43 +166,45 @@ func TestReleaseRefusesAnAddressThatDecodesToAnother(t *testing.T) {
 }
 
 func TestRetirementWaitsForTheCreditOfASurplus(t *testing.T) {
-	f := newLendFixture(t)
-	script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
-	require.NoError(t, err)
-	surplus, seized := wire.NewTxOut(4_000_000, script), f.creditDeposit()
-	for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
-		f.requireOutput(commandLine, "receipt verified")
-	}
-	equalDeposit, payment := f.External.NewPayment(f.Pin, surplus), lend.BuildPayment(seized, surplus)
-	f.MineBlocks(lend.MinConfirmations, equalDeposit)
-	f.requireOutput("claim "+equalDeposit.TxID()+":0", "DepositCredited")
-	f.addKey()
-	f.MineBlocks(lend.MinConfirmations, payment)
-	_, err = f.runCommand("retire-custodian-key 0")
-	require.ErrorContains(t, err, "1 liquidations owe a surplus")
-	f.requireOutput("claim --key-version 0 "+payment.TxID()+":0", "DepositCredited")
-	f.requireOutput("migrate", "migrations ordered: 2")
-	f.requireOutput("retire-custodian-key 0", "retired=true")
+	runAtVersions3And4(t, func(t *testing.T, f *lendFixture) {
+		script, err := lend.ParseExternalAddress(f.requireOutput("address", "bcrt1q"), f.External.Params)
+		require.NoError(t, err)
+		surplus, seized := wire.NewTxOut(4_000_000, script), f.creditDeposit()
+		for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+			f.requireOutput(commandLine, "receipt verified")
+		}
+		equalDeposit, payment := f.External.NewPayment(f.Pin, surplus), f.getPayment(seized)
+		f.MineBlocks(lend.MinConfirmations, equalDeposit)
+		f.requireOutput("claim "+equalDeposit.TxID()+":0", "DepositCredited")
+		f.addKey()
+		f.MineBlocks(lend.MinConfirmations, payment)
+		_, err = f.runCommand("retire-custodian-key 0")
+		require.ErrorContains(t, err, "1 liquidations owe a surplus")
+		f.requireOutput("claim --key-version 0 "+payment.TxID()+":1", "DepositCredited")
+		f.requireOutput("migrate", "migrations ordered: 2")
+		f.requireOutput("retire-custodian-key 0", "retired=true")
+	})
 }
 
 func TestRetirementCountsAnEvictedSurplusAsCredited(t *testing.T) {
-	const maxDepositCount = 32
-	f := newLendFixture(t)
-	script, seized := f.getDepositScript(), f.creditDeposit()
-	for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
-		f.requireOutput(commandLine, "receipt verified")
-	}
-	payment := lend.BuildPayment(seized, wire.NewTxOut(4_000_000, script))
-	larger := f.External.NewPayment(f.Pin, slices.Repeat([]*wire.TxOut{wire.NewTxOut(5_000_000, script)}, maxDepositCount)...)
-	f.MineBlocks(lend.MinConfirmations, payment, larger)
-	f.requireOutput("claim "+payment.TxID()+":0", "DepositCredited")
-	for vout := range maxDepositCount {
-		f.MineBlocks(1)
-		f.requireOutput(fmt.Sprintf("claim %s:%d", larger.TxID(), vout), "DepositCredited")
-	}
-	f.requireOutput("output "+payment.TxID()+":0", "evicted")
-	f.addKey()
-	f.requireOutput("retire-custodian-key 0", "retired=true")
+	runAtVersions3And4(t, func(t *testing.T, f *lendFixture) {
+		const maxDepositCount = 32
+		script, seized := f.getDepositScript(), f.creditDeposit()
+		for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {
+			f.requireOutput(commandLine, "receipt verified")
+		}
+		payment := f.getPayment(seized)
+		larger := f.External.NewPayment(f.Pin, slices.Repeat([]*wire.TxOut{wire.NewTxOut(5_000_000, script)}, maxDepositCount)...)
+		f.MineBlocks(lend.MinConfirmations, payment, larger)
+		f.requireOutput("claim "+payment.TxID()+":1", "DepositCredited")
+		for vout := range maxDepositCount {
+			f.MineBlocks(1)
+			f.requireOutput(fmt.Sprintf("claim %s:%d", larger.TxID(), vout), "DepositCredited")
+		}
+		f.requireOutput("output "+payment.TxID()+":1", "evicted")
+		f.addKey()
+		f.requireOutput("retire-custodian-key 0", "retired=true")
+	})
 }
 
 func TestOutputBelowTheMinimumIsReleasedIfItCanBePaid(t *testing.T) {

@@ -28,6 +28,11 @@ func newReleasedFixture(t *testing.T, node *lendtest.Node, deploy lendtest.Deplo
 	return f
 }
 
+func runAtVersions3And4(t *testing.T, test func(*testing.T, *lendFixture)) {
+	t.Run("version 3", func(t *testing.T) { test(t, newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)) })
+	t.Run("version 4", func(t *testing.T) { test(t, newLendFixture(t)) })
+}
+
 // seizeDeposit returns the output of a liquidation with a surplus.
 func (f *lendFixture) seizeDeposit() wire.OutPoint {
 	seized := f.creditDeposit()
