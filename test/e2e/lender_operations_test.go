@@ -17,7 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 )
 
-var paymentFeePattern = regexp.MustCompile(`"sent a payment".* fee=(\d+)`)
+var feeWalletPattern = regexp.MustCompile(`fee_wallet=(\w+)`)
 
 func TestLenderOperations(t *testing.T) {
 	n := startLenderNetwork(t, func(*node.Config) {})
@@ -95,7 +95,7 @@ func (n *lenderNetwork) rotateKey(outpoint string) (successor string, custodianF
 	}
 	requireOneCount := func() {
 		t.Helper()
-		require.Regexp(t, `verified\)\. CollateralChecked account=\w+ collateral=0\.99999736 coin`, n.runLend("check"))
+		require.Regexp(t, `verified\)\. CollateralChecked account=\w+ collateral=0\.99999472 coin`, n.runLend("check"))
 	}
 	late := outpointPattern.FindString(n.runCommand("sim", "pay", oldAddress, "2"))
 	n.runSimulator("mine", "9")
@@ -119,23 +119,25 @@ func (n *lenderNetwork) rotateKey(outpoint string) (successor string, custodianF
 		}
 	}
 	require.Contains(t, n.runLend("output", outpoint), "migrated")
-	require.Regexp(t, `0 true 0 0 coin 0 \w+ 1 false 1 0.99999736 coin 0 `, n.runLend("keys"))
-	require.Contains(t, n.runLend("reconcile"), "held: 1, with 0.99999736 coin migrated: 1, with 1 coin")
+	require.Regexp(t, `0 true 0 0 coin 0 \w+ 1 false 1 0.99999472 coin 0 `, n.runLend("keys"))
+	require.Contains(t, n.runLend("reconcile"), "held: 1, with 0.99999472 coin migrated: 1, with 1 coin")
 	return successor, custodianFlags
 }
 
-// payStuckRelease kills a custodian whose peer ignores its payments, after it has raised the fee.
+// payStuckRelease kills a custodian whose peer ignores its payments, after it has replaced the child.
 func (n *lenderNetwork) payStuckRelease(outpoint string, custodianFlags []string) {
 	n.runLend("repay", "all")
 	n.runLend("release", outpoint, payeeAddress)
 	endpoints, err := n.directory.ReadEndpoints()
 	require.NoError(n.t, err)
 	custodian, readLog := n.startCustodian(append(custodianFlags, "--external-peer", startTransactionFilter(n.t, endpoints.ExternalPeers[0]))...)
-	n.mineUntilText("fee=1400", readLog)
+	waitForText(n.t, "custodian started", readLog)
+	walletCoin := outpointPattern.FindString(n.runCommand("sim", "pay", feeWalletPattern.FindStringSubmatch(readLog())[1], "0.01"))
+	n.mineUntilText(" fee=5000\n", readLog) // The package then pays four times the contract's rate.
 	custodian.Kill()
-	_, readLog = n.startCustodian(custodianFlags...)
+	n.startCustodian(custodianFlags...)
 	n.mineUntilText("payout 1: paid", n.listPayouts)
-	require.NotEqual(n.t, "350", paymentFeePattern.FindStringSubmatch(readLog())[1], "the first fee after the restart")
+	require.Contains(n.t, n.runLend("find", walletCoin), "status: spent", "the child outlasts the restart")
 	require.Contains(n.t, n.runLend("reconcile"), "paid: 1,")
 }
 

@@ -39,7 +39,7 @@ func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
 	n.runSimulator(append([]string{"reorg", fmt.Sprint(tipHeight - height + 1)}, flags...)...)
 }
 
-func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
+func TestCustodianWithItsKeyAndATrustedBlockPaysAPayoutOfTheReleasedContractThroughAPrunedNode(t *testing.T) {
 	n := startLenderNetwork(t, func(config *node.Config) {
 		config.Consensus.BlockInterval.Duration, config.Sync.RetainedBlocks = 20*time.Millisecond, 512
 	})
@@ -64,14 +64,15 @@ func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrune
 	custodian.Kill()
 	head := n.waitForLaggedPin(n.validator)
 	n.startCustodian("--trusted-block", fmt.Sprintf("%d:%s", head.CertifiedHeight, head.CertifiedHash))
-	n.mineUntilText("payout 0: paid", n.listPayouts)
 
 	require.Contains(t, n.runFailingLend("price", "5"), "PriceChangeTooLarge")
 	require.Contains(t, n.runFailingLend("migrate", held), lend.ErrUpgradeRequired.Error())
-	for _, verb := range []string{"positions", "upgrade"} {
-		require.Contains(t, n.runFailingLend(verb), lend.ErrAccountsPruned.Error())
-	}
-	n.runLend("upgrade", "--accounts", n.directory.RegisteredAccountsPath())
+	require.Contains(t, n.runFailingLend("positions"), lend.ErrAccountsPruned.Error())
+	require.Contains(t, n.runFailingLend("upgrade"), lend.ErrUnsettled.Error())
+	require.Contains(t, n.runFailingLend("upgrade", "--ignore-payout", released), lend.ErrAccountsPruned.Error())
+	n.runLend("upgrade", "--ignore-payout", released, "--accounts", n.directory.RegisteredAccountsPath())
+	n.runLend("reissue-payout", released)
+	n.mineUntilText("payout 0: paid", n.listPayouts)
 	require.Contains(t, n.runLend("positions"), "total collateral: 1 coin")
 	require.Contains(t, n.runLend("reconcile"), "held: 1, with 1 coin paid: 1, with 1 coin The loan book agrees")
 }

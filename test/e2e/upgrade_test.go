@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +19,8 @@ import (
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/replay"
+	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -100,6 +103,46 @@ func TestKilledDevnetOfTheSecondReleaseResumesAndReplays(t *testing.T) {
 	checkUpgrade(t, "testdata/devnet-171c36d.tar.zst")
 }
 
+func TestKilledDevnetOfTheThirdReleaseResumesAndReplays(t *testing.T) {
+	checkUpgrade(t, "testdata/devnet-dc017e0.tar.zst")
+}
+
+// upgradeContract waits for the depth of the paid payout. It reissues the other, which was unpaid at the kill and which
+// only the custodian of the old release could have paid before the upgrade.
+func (d *runningDevnet) upgradeContract() {
+	unpaid := regexp.MustCompile(`(\w+:\d+): it is p(?:ending|ayable)`).FindStringSubmatch(runFailingProgram(d.t, "pinchain", "lend", "upgrade", "--dir", string(d.directory)))
+	require.NotNil(d.t, unpaid)
+	d.runCommand("sim", "mine", fmt.Sprint(lend.SettlementDepth))
+	waitForText(d.t, "<nil>", func() string {
+		output, err := newCommand("pinchain", "lend", "upgrade", "--ignore-payout", unpaid[1], "--dir", string(d.directory)).CombinedOutput()
+		return fmt.Sprint(string(output), err)
+	})
+	require.Regexp(d.t, fmt.Sprintf(`contract version:? +%d\n`, lend.ContractVersion), d.runCommand("lend", "status"))
+	d.runCommand("lend", "reissue-payout", unpaid[1])
+}
+
+// migrateToQuorum moves the deposits of the three loans. The running custodian signs with the old key.
+func (d *runningDevnet) migrateToQuorum() {
+	args, keys := []string{"lend", "add-custodian-key"}, lendtest.DeriveKeys(0).Set
+	for flag, quorum := range map[string]lend.Quorum{"--signer-key": keys.Signers, "--cold-key": keys.Cold} {
+		for _, key := range quorum.Keys {
+			args = append(args, flag, fmt.Sprintf("%x", key.SerializeCompressed()))
+		}
+	}
+	d.runCommand(args...)
+	require.Regexp(d.t, `migrations ordered: +3`, d.runCommand("lend", "migrate"))
+	d.waitForReconciliation("held: 3, with 2.99998416 coin paid: 3, with 3 coin migrated: 3, with 3 coin The loan book agrees")
+	require.Contains(d.t, d.runCommand("lend", "keys"), keys.String())
+}
+
+// waitForReconciliation ignores the payouts that became overdue during the upgrade.
+func (d *runningDevnet) waitForReconciliation(expected string) {
+	waitForText(d.t, expected, func() string {
+		output, _ := newCommand("pinchain", "lend", "reconcile", "--dir", string(d.directory)).CombinedOutput()
+		return strings.Join(strings.Fields(string(output)), " ")
+	})
+}
+
 // checkUpgrade follows the steps of CHANGELOG.md on the devnet in archivePath.
 func checkUpgrade(t *testing.T, archivePath string) {
 	runInParallel(t)
@@ -110,21 +153,24 @@ func checkUpgrade(t *testing.T, archivePath string) {
 	repayment := common.HexToHash(transactionHashPattern.FindString(devnet.runCommand("lend", "repay", "1")))
 	outpoint := outpointPattern.FindString(devnet.runCommand("sim", "pay", externalAddressPattern.FindString(devnet.runCommand("lend", "address")), "1"))
 	devnet.runCommand("sim", "set", "--block-interval", "300ms", "--fork-rate", "0")
-	devnet.waitForDepositState(outpoint, "credited")
+	devnet.runCommand("lend", "claim", outpoint, "--wait", "--timeout", waitTimeout.String())
 	receipt, err := devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
 	require.NoError(t, err)
 	require.Greater(t, receipt.EffectiveGasPrice.Uint64(), protocol.GetCurrentRules().MinBaseFee)
 
 	devnet.activateCurrentRules()
-	devnet.runCommand("lend", "upgrade")
-	require.Regexp(t, `contract version:? +3\n`, devnet.runCommand("lend", "status"))
+	devnet.upgradeContract()
 	repayment = common.HexToHash(transactionHashPattern.FindString(devnet.runCommand("lend", "repay", "1")))
 	receipt, err = devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
 	require.NoError(t, err)
 
 	// The second payout was unpaid at the kill, and a new one follows the upgrade.
 	devnet.runCommand("lend", "release", outpoint, payeeAddress, "--wait")
-	waitForText(t, "held: 3, with 3 coin paid: 3, with 3 coin The loan book agrees", func() string { return strings.Join(strings.Fields(devnet.runCommand("lend", "reconcile")), " ") })
+	devnet.waitForReconciliation("held: 3, with 3 coin paid: 3, with 3 coin The loan book agrees")
+	devnet.migrateToQuorum()
+	custodianLog, err := os.ReadFile(filepath.Join(devnet.directory.CustodianDirectory(), "custodian.log"))
+	require.NoError(t, err)
+	require.NotRegexp(t, "state file is unusable|a deposit is stolen", string(custodianLog))
 
 	// Validator 3 was killed first, so it has to fetch blocks of the old rules.
 	validatorIndexes := []int{0, 3}

@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/finality"
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func TestDepositIsClaimedWhenDeepRegisteredAndUnpaused(t *testing.T) {
@@ -220,4 +221,29 @@ func TestSuccessorIsPaidOnlyAfterItsMigrationIsMined(t *testing.T) {
 		f.reorganizeChain(fork)
 		require.Equal(t, migration, f.requirePayment(outpoint))
 	}
+}
+
+func TestBacklogIsClaimedInBatchesThatAPauseDoesNotWaste(t *testing.T) {
+	const dustVout = 5
+	f := newFixture(t)
+	f.creditDeposit()
+	deposits := f.External.NewPayment(f.Pin)
+	for range lend.MaxPositionDeposits {
+		deposits.AddTxOut(wire.NewTxOut(10_000, f.scheme.BuildOutputScript(f.borrower.Address())))
+	}
+	deposits.TxOut[dustVout].Value = 600
+	f.MineBlocks(lend.MinConfirmations, deposits)
+	countTransactions := func() protocol.Height {
+		height := f.GetHeadPayload().Height
+		f.runRounds()
+		return f.GetHeadPayload().Height - height
+	}
+	f.requireSuccess(f.operator.Pause(t.Context()))
+	require.Zero(t, countTransactions())
+	f.requireSuccess(f.operator.Unpause(t.Context()))
+	require.EqualValues(t, 2, countTransactions())
+	position, err := f.borrower.GetPosition(t.Context(), f.borrower.Address())
+	require.NoError(t, err)
+	require.Len(t, position.Deposits, lend.MaxPositionDeposits)
+	require.Empty(t, f.custodian.state.Deposits)
 }

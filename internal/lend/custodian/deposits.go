@@ -13,12 +13,17 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
-const claimTimePerRound = 10 * time.Second
+const (
+	// claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
+	claimTimePerRound = 10 * time.Second
+	// claimBatchLength claims fit one transaction even if each enters a full position.
+	claimBatchLength = 32
+)
 
 // owner identifies a deposit address.
 type owner struct {
@@ -124,26 +129,59 @@ func (c *custodian) listDueDeposits(s session) []*deposit {
 	})
 }
 
-// claimDeposits tries the due deposits for claimTimePerRound, and returns the last failure.
+// claimDeposits tries the due deposits for claimTimePerRound, and returns the last failure. A refused item of a batch costs gas,
+// but a single claim's estimate does not. So a batch follows only a success, and its refused items are tried alone.
 func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error) {
 	defer c.compactDeposits()
 	due, startTime := c.listDueDeposits(s), time.Now()
-	for _, d := range due {
+	batchEnd, hasSucceeded := 0, false
+	for index, d := range due {
 		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") ||
 			errors.Is(lastErr, lend.ErrContractOutdated) {
 			break
+		}
+		if hasSucceeded && index >= batchEnd && index+1 < len(due) {
+			batchEnd = min(index+claimBatchLength, len(due))
+			hasSucceeded = c.claimBatch(ctx, s, due[index:batchEnd])
+		}
+		if c.depositByOutpoint[d.Outpoint] != d {
+			continue
 		}
 		if d.attemptRounds == nil {
 			d.attemptRounds = make(map[string]int)
 		}
 		d.attemptRounds[s.url] = c.roundCount
-		if isDone, err := c.claimDeposit(ctx, s, d); err != nil {
+		var err error
+		if hasSucceeded, err = c.claimDeposit(ctx, s, d); err != nil {
 			lastErr = fmt.Errorf("claim %s: %w", d.Outpoint, err)
-		} else if isDone {
-			delete(c.depositByOutpoint, d.Outpoint)
 		}
 	}
 	return lastErr
+}
+
+// claimBatch reports whether it has claimed all of deposits.
+func (c *custodian) claimBatch(ctx context.Context, s session, deposits []*deposit) bool {
+	var claims []contracts.DepositClaim
+	for _, d := range deposits {
+		claims = append(claims, contracts.DepositClaim{Account: d.Owner.Account, KeyVersion: d.Owner.KeyVersion, Txid: bitcoin.ToDisplayOrder(d.Outpoint.Hash), Vout: d.Outpoint.Index})
+	}
+	receipt, err := s.lend.ClaimDeposits(ctx, claims)
+	if err != nil {
+		c.reportFailure(ctx, "claim a batch of deposits", err)
+		return false
+	}
+	refusals := s.lend.ListBatchRefusals(receipt)
+	for index, d := range deposits {
+		if refusals[index] == nil {
+			c.completeClaim(d, receipt.TxHash)
+		}
+	}
+	return len(refusals) == 0
+}
+
+func (c *custodian) completeClaim(d *deposit, transactionHash common.Hash) {
+	c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", transactionHash)
+	delete(c.depositByOutpoint, d.Outpoint)
 }
 
 // isPinOnAnotherBranch reports whether the scanned chain has another block at the height of the pin.
@@ -177,16 +215,15 @@ func (c *custodian) checkContractVersion(ctx context.Context, s session) error {
 	return nil
 }
 
-// claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
-// that of every node.
-func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
+// claimDeposit gives up on d only after the refusal of every node, because a refusal is unverified.
+func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isClaimed bool, err error) {
 	if err := c.checkContractVersion(ctx, s); err != nil {
 		return false, err
 	}
 	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:
-		c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", receipt.TxHash)
+		c.completeClaim(d, receipt.TxHash)
 		return true, nil
 	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):
 		// Its spend has left the spent window.
@@ -195,10 +232,11 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 	case !lend.IsRevert(err, "AlreadyCredited", "OutputSpent", "DepositTooSmall", "PositionFull", "KeyRetired", "ZeroAccount"):
 		return false, err
 	}
-	d.refusingNodes = append(d.refusingNodes, s.url)
-	isDone = len(d.refusingNodes) == len(c.RPCURLs)
-	if isDone && !lend.IsRevert(err, "AlreadyCredited") {
-		c.Logger.Info("left a deposit unclaimed", "output", d.Outpoint, "account", d.Owner.Account, "reason", err)
+	if d.refusingNodes = append(d.refusingNodes, s.url); len(d.refusingNodes) == len(c.RPCURLs) {
+		delete(c.depositByOutpoint, d.Outpoint)
+		if !lend.IsRevert(err, "AlreadyCredited") {
+			c.Logger.Info("left a deposit unclaimed", "output", d.Outpoint, "account", d.Owner.Account, "reason", err)
+		}
 	}
-	return isDone, nil
+	return false, nil
 }
