@@ -187,7 +187,7 @@ func TestRetirementWaitsForTheCreditOfASurplus(t *testing.T) {
 }
 
 func TestRetirementCountsAnEvictedSurplusAsCredited(t *testing.T) {
-	runAtVersions3And4(t, func(t *testing.T, f *lendFixture) {
+	runAtVersions3And4(t, func(_ *testing.T, f *lendFixture) {
 		const maxDepositCount = 32
 		script, seized := f.getDepositScript(), f.creditDeposit()
 		for _, commandLine := range []string{"borrow 32000", "price 35000", "liquidate " + seized.String() + " " + lendPayeeAddress} {

@@ -59,7 +59,8 @@ func TestModelPredictsRandomWorkload(t *testing.T) {
 	}
 	lendABI, err := contracts.DolmenLendMetaData.ParseABI()
 	require.NoError(t, err)
-	for _, name := range []string{"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositReleased", "DepositRestored", "DepositSeized", "Repaid",
+	for _, name := range []string{
+		"BadDebtDetected", "Borrowed", "DepositEvicted", "DepositImpaired", "DepositReleased", "DepositRestored", "DepositSeized", "Repaid",
 		"BatchItemRefused", "FeeRateUpdated", "PaymentAnnounced", "PayoutSettled",
 	} {
 		require.True(t, hasTopic[lendABI.Events[name].ID], "no seed caused a %s event", name)
