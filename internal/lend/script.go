@@ -145,7 +145,7 @@ func (s Spend) Finalize(signatures Signatures) (*wire.MsgTx, error) {
 	case hasSignerQuorum && keys.IsSingleKey():
 		witness = signerOperands[1:]
 	case hasSignerQuorum:
-		witness = append(signerOperands, s.Scheme.ComputeCommitment(s.Account))
+		witness = slices.Concat(signerOperands, wire.TxWitness{s.Scheme.ComputeCommitment(s.Account)})
 	case !keys.IsSingleKey() && len(coldOperands) > keys.Cold.Threshold:
 		// Empty signatures make the signers' OP_CHECKMULTISIG false.
 		witness = slices.Concat(coldOperands, make(wire.TxWitness, keys.Signers.Threshold+1), wire.TxWitness{s.Scheme.ComputeCommitment(s.Account)})
@@ -154,6 +154,6 @@ func (s Spend) Finalize(signatures Signatures) (*wire.MsgTx, error) {
 			len(signerOperands)-1, keys.Signers.Threshold, len(coldOperands)-1, keys.Cold.Threshold)
 	}
 	signed := s.Transaction.Copy()
-	signed.TxIn[0].Witness = append(witness, s.Scheme.BuildWitnessScript(s.Account))
+	signed.TxIn[0].Witness = slices.Concat(witness, wire.TxWitness{s.Scheme.BuildWitnessScript(s.Account)})
 	return signed, nil
 }

@@ -1,5 +1,7 @@
 # Custodian and verifier: what a payment may rest on
 
+Contract version 4 moved the keys into [signers](signers-and-children.md), which apply the same rule. The payments with rising fees below are gone.
+
 ## Problem
 
 An external payment cannot be undone. The contract's `PAYABLE` status is one node's unverified statement, and the superfinal height behind it comes

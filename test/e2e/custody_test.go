@@ -93,7 +93,7 @@ func (n *custodyNetwork) signTheft(deposit string, indexes ...int) *wire.MsgTx {
 	for _, index := range indexes {
 		witness = append(witness, spend.Sign(loadKey(n.t, n.directory.SignerKeyPath(index))))
 	}
-	spend.Transaction.TxIn[0].Witness = append(witness, scheme.ComputeCommitment(account), scheme.BuildWitnessScript(account))
+	spend.Transaction.TxIn[0].Witness = slices.Concat(witness, wire.TxWitness{scheme.ComputeCommitment(account), scheme.BuildWitnessScript(account)})
 	return spend.Transaction
 }
 

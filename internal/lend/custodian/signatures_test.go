@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -96,7 +97,7 @@ func TestSignerWithTheOldKeyMigratesItsDepositsToAQuorum(t *testing.T) {
 	_, outpoint := f.creditDeposit()
 	f.addQuorum()
 	oldKey := f.config.Key
-	f.config.Key, _ = btcec.PrivKeyFromBytes(f.Accounts[3].Key.D.Bytes())
+	f.config.Key, _ = btcec.PrivKeyFromBytes(crypto.FromECDSA(f.Accounts[3].Key))
 	f.startSigners(f.Node, oldKey, quorumKeys.Signers[0], quorumKeys.Signers[1])
 	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), bitcoin.NewOutputID(outpoint), migrationFee))
 	f.anchorAnnouncements()
