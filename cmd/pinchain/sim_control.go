@@ -84,7 +84,7 @@ func addSimSettingFlags(flags *pflag.FlagSet, settings *powsim.Settings) {
 	flags.Float64Var(&settings.ForkRate, "fork-rate", settings.ForkRate, "fraction of blocks that get a competing sibling, 0..1")
 	flags.BoolVar(&settings.MiningPaused, "paused", settings.MiningPaused, "mine only on request; --paused=false resumes")
 	flags.StringVar((*string)(&settings.AnchorPolicy), "anchor-policy", string(settings.AnchorPolicy), "what miners do with anchors: mine, delay or evict")
-	flags.StringVar(&settings.Traffic.Shapes, "transaction-shapes", settings.Traffic.Shapes, "input and output counts: mixed, narrow or wide")
+	flags.StringVar(&settings.Traffic.Shapes, "transaction-shapes", settings.Traffic.Shapes, "input and output counts: mixed, narrow, wide or extreme")
 	flags.StringVar(&settings.Traffic.SpendAge, "spend-age", settings.Traffic.SpendAge, "age of spent outputs: mixed, old or recent")
 	flags.Float64Var(&settings.Traffic.AddressReuse, "address-reuse", settings.Traffic.AddressReuse, "fraction of transactions that pay a shared address, 0..1")
 }

@@ -43,6 +43,25 @@ func TestBtcdValidatesHistoryAndLiveBlocks(t *testing.T) {
 	require.Zero(t, cluster.readStatus().Nodes[0].MempoolCount)
 }
 
+func TestExtremeBlocksAreValidOnBtcd(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, HistoryConfig{UnspentOutputCount: 21_000})
+	btcd := newFullNode(cluster)
+	require.NoError(t, cluster.Configure(cluster.ctx, Settings{TransactionsPerBlock: 1, MiningPaused: true, Traffic: traffic.Profile{Shapes: "extreme"}}))
+	var maxBytes, maxTransactionCount, maxInputCount int
+	for range 4 {
+		btcd.syncTo(cluster.mineBlocks(1))
+		block, err := btcd.BlockByHash(&btcd.BestSnapshot().Hash)
+		require.NoError(t, err)
+		transactions := block.MsgBlock().Transactions
+		maxBytes, maxTransactionCount = max(maxBytes, block.MsgBlock().SerializeSize()), max(maxTransactionCount, len(transactions))
+		maxInputCount = max(maxInputCount, len(transactions[len(transactions)-1].TxIn))
+	}
+	require.Greater(t, maxBytes, 3_990_000)
+	require.Equal(t, 1+12_000, maxTransactionCount)
+	require.Equal(t, 20_000, maxInputCount)
+}
+
 func TestReorgHasExactDepth(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, HistoryConfig{UnspentOutputCount: 100})

@@ -26,9 +26,10 @@ type shape struct{ inputCount, outputCount int }
 // The shapes of a set are drawn uniformly. Each is followed by its reverse, so the unspent set keeps
 // its size. Mixed averages 2 inputs and 2 outputs. No inputCount exceeds minOutputCount.
 var shapeSets = map[string][]shape{
-	Mixed:    {{1, 1}, {1, 1}, {1, 2}, {1, 2}, {1, 2}, {1, 2}, {2, 2}, {2, 2}, {2, 2}, {1, 3}, {1, 3}, {2, 3}, {2, 3}, {2, 3}, {1, maxOutputCount}},
-	"narrow": {{1, 1}},
-	"wide":   {{1, maxOutputCount}},
+	Mixed:         {{1, 1}, {1, 1}, {1, 2}, {1, 2}, {1, 2}, {1, 2}, {2, 2}, {2, 2}, {2, 2}, {1, 3}, {1, 3}, {2, 3}, {2, 3}, {2, 3}, {1, maxOutputCount}},
+	"narrow":      {{1, 1}},
+	"wide":        {{1, maxOutputCount}},
+	extremeShapes: {},
 }
 
 // queueSets lists the queues over which inputs and outputs rotate. Seeder makes queues 0 and 1 long.

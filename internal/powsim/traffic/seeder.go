@@ -101,6 +101,6 @@ func (s *Seeder) addTransaction(builder *batchBuilder) {
 		}
 		s.queueStarted[queues[index]] = true
 	}
-	builder.addTransaction(inputs, queues)
+	builder.appendTransaction(&transaction{version: standardVersion, inputs: inputs}, queues)
 	s.missingCount -= growth
 }

@@ -18,7 +18,7 @@ type Request struct {
 	Profile
 	Height        bitcoin.Height
 	ParentCursors Cursors
-	// TransactionCount is reached unless MaxWeight is reached first.
+	// TransactionCount is reached unless MaxWeight is reached first. The extreme shapes have their own counts, unless it is 0.
 	TransactionCount int
 	MaxWeight        int64
 	Random           *rand.Rand
@@ -26,8 +26,8 @@ type Request struct {
 	LoadOutputs func(bitcoin.Height) (*Outputs, error)
 }
 
-// Generate returns transactions that create as many outputs as they spend. It returns none on a
-// chain that has no background outputs.
+// Generate returns transactions that create as many outputs as they spend, with the extreme shapes
+// over four blocks. It returns none on a chain that has no background outputs.
 func Generate(request Request) (Batch, error) {
 	if err := request.Normalize(); err != nil {
 		return Batch{}, err
@@ -42,6 +42,10 @@ func Generate(request Request) (Batch, error) {
 	}}
 	builder.inputQueue = request.Random.IntN(len(builder.queues))
 	builder.outputQueue = builder.inputQueue
+	if request.Shapes == extremeShapes && request.TransactionCount > 0 {
+		err := builder.addExtremeBlock(request.MaxWeight)
+		return builder.Batch, err
+	}
 	for remaining := request.TransactionCount; remaining > 0 && builder.weight+maxPairWeight <= request.MaxWeight; remaining -= 2 {
 		first := shapes[request.Random.IntN(len(shapes))]
 		group := []shape{first, {first.outputCount, first.inputCount}}
@@ -49,7 +53,7 @@ func Generate(request Request) (Batch, error) {
 			group = []shape{{2, 2}}
 		}
 		for _, next := range group {
-			if err := builder.addShape(next); err != nil {
+			if err := builder.addShape(next, standardVersion); err != nil {
 				return Batch{}, err
 			}
 		}
@@ -64,23 +68,38 @@ type steadyBuilder struct {
 	inputQueue, outputQueue int
 }
 
-func (b *steadyBuilder) addShape(next shape) error {
-	inputs := make([]Coin, 0, maxOutputCount)
-	for emptyCount := 0; len(inputs) < next.inputCount; b.inputQueue = (b.inputQueue + 1) % len(b.queues) {
+func (b *steadyBuilder) addShape(next shape, version uint32) error {
+	inputs, err := b.takeCoins(next.inputCount)
+	if inputs != nil {
+		b.appendTransaction(&transaction{version: version, inputs: inputs}, b.takeQueues(next.outputCount))
+	}
+	return err
+}
+
+// takeCoins takes nothing, and returns nil, if the queues have fewer than count outputs. That is so on a chain that
+// forked below its first background transaction.
+func (b *steadyBuilder) takeCoins(count int) ([]Coin, error) {
+	inputs, initialCursors := make([]Coin, 0, count), b.Cursors
+	for emptyCount := 0; len(inputs) < count; b.inputQueue = (b.inputQueue + 1) % len(b.queues) {
 		coin, err := b.takeCoin(b.queues[b.inputQueue])
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if coin != nil {
 			inputs, emptyCount = append(inputs, *coin), 0
 		} else if emptyCount++; emptyCount == len(b.queues) {
-			return nil // The chain forked below its first background transaction.
+			b.Cursors, b.cursorOutputs = initialCursors, [QueueCount]*Outputs{}
+			return nil, nil
 		}
 	}
-	queues := make([]int, next.outputCount, maxOutputCount)
+	return inputs, nil
+}
+
+// takeQueues returns the queues of the next count outputs.
+func (b *steadyBuilder) takeQueues(count int) []int {
+	queues := make([]int, count)
 	for index := range queues {
 		queues[index], b.outputQueue = b.queues[b.outputQueue], (b.outputQueue+1)%len(b.queues)
 	}
-	b.addTransaction(inputs, queues)
-	return nil
+	return queues
 }

@@ -36,6 +36,7 @@ const (
 	MaxTransactionsPerBlock = 4000
 
 	outputScriptBytes = 34
+	shortScriptBytes  = 10
 	queueBits         = 2
 	maxOutputCount    = 8
 	// addressRankShift is the position of the address rank in the lock time.
@@ -72,6 +73,12 @@ func (t Tag) appendOutputScript(buffer []byte) []byte {
 	return append(append(buffer, txscript.OP_0, txscript.OP_DATA_32), hash[:]...)
 }
 
+// appendShortScript appends a witness program of an undefined version, which any witness can spend (BIP 141).
+func (t Tag) appendShortScript(buffer []byte) []byte {
+	program := t.buildWitnessScript()
+	return append(append(buffer, txscript.OP_16), program[:]...)
+}
+
 func (t Tag) buildWitnessScript() [9]byte {
 	script := [9]byte{txscript.OP_DATA_8}
 	binary.LittleEndian.PutUint64(script[1:], uint64(t))
@@ -89,9 +96,12 @@ type Coin struct {
 type Outputs [QueueCount][]Coin
 
 func (o *Outputs) addTransaction(txid chainhash.Hash, added *transaction) {
-	for vout, value := range added.values {
+	if added.version == unqueuedVersion {
+		return
+	}
+	for vout := range added.values {
 		queue := added.lockTime >> (queueBits * vout) % QueueCount
-		o[queue] = append(o[queue], Coin{wire.OutPoint{Hash: txid, Index: uint32(vout)}, value, added.deriveTag(vout)})
+		o[queue] = append(o[queue], added.getCoin(txid, vout))
 	}
 }
 
@@ -142,12 +152,12 @@ func (b *batchBuilder) takeCoin(queue int) (*Coin, error) {
 	}
 }
 
-// addTransaction spends inputs into one output for each element of queues. It pays no fee, so the
+// appendTransaction gives added one output for each element of queues. It pays no fee, so the
 // background value never runs out.
-func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
-	added := transaction{inputs: inputs, values: make([]int64, 0, maxOutputCount)}
+func (b *batchBuilder) appendTransaction(added *transaction, queues []int) {
+	added.values = make([]int64, 0, len(queues))
 	var remainingValue int64
-	for _, coin := range inputs {
+	for _, coin := range added.inputs {
 		remainingValue += coin.Value
 	}
 	if b.addressReuse > 0 && b.random.Float64() < b.addressReuse {
@@ -165,9 +175,9 @@ func (b *batchBuilder) addTransaction(inputs []Coin, queues []int) {
 		added.lockTime |= uint32(queue) << (queueBits * index)
 	}
 	start := len(b.Encoding)
-	b.Encoding = b.Encoding.appendTransaction(&added)
+	b.Encoding = b.Encoding.appendTransaction(added)
 	encoded := b.Encoding[start:].getFirstTransaction()
 	txid := encoded.computeTxid()
-	b.Created.addTransaction(txid, &added)
-	b.Txids, b.Growth, b.weight = append(b.Txids, txid), b.Growth+len(queues)-len(inputs), b.weight+encoded.getWeight()
+	b.Created.addTransaction(txid, added)
+	b.Txids, b.Growth, b.weight = append(b.Txids, txid), b.Growth+len(queues)-len(added.inputs), b.weight+encoded.getWeight()
 }

@@ -57,7 +57,10 @@ func (m *model) applyBatch(batch Batch, maxWeight int64) {
 		for _, input := range transaction.MsgTx().TxIn {
 			spent := m.unspent[input.PreviousOutPoint]
 			require.NotNil(m.t, spent)
-			require.Equal(m.t, spent.PkScript[2:], chainhash.HashB(input.Witness[0]))
+			if len(spent.PkScript) != shortScriptBytes {
+				require.Len(m.t, input.Witness, 1)
+				require.Equal(m.t, spent.PkScript[2:], chainhash.HashB(input.Witness[0]))
+			}
 			delete(m.unspent, input.PreviousOutPoint)
 			fee += spent.Value
 		}
@@ -156,4 +159,21 @@ func TestProfileSelectsShapesSpendAgeAndAddressReuse(t *testing.T) {
 		return count
 	}
 	require.Less(t, countLiveInputs("old"), countLiveInputs("recent"))
+}
+
+func TestExtremeShapesNeverLoseOutputsOfASmallSetOrExceedTheWeight(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		m := newSeededModel(t, rapid.IntRange(0, 200).Draw(t, "outputCount"), rapid.Uint64().Draw(t, "seed"))
+		initialCount := len(m.unspent)
+		for _, maxWeight := range rapid.SliceOfN(rapid.Int64Range(0, 4*maxPairWeight), 4, 8).Draw(t, "maxWeights") {
+			if m.profile.Shapes = extremeShapes; len(m.blocks)%4 == 3 { // The consolidation fits, but lacks inputs.
+				maxWeight = blockchain.MaxBlockWeight
+			}
+			m.generateBatch(1, maxWeight)
+			m.profile.Shapes = Mixed
+			require.Len(t, m.generateBatch(2, blockchain.MaxBlockWeight), 2)
+			m.generateBatch(0, 0)
+		}
+		require.GreaterOrEqual(t, len(m.unspent), initialCount)
+	})
 }
