@@ -81,3 +81,15 @@ type View interface {
 	// Release frees the view. Call it exactly once.
 	Release()
 }
+
+// DiskView is a View whose queries may wait for a disk. Its own methods never affect an answer.
+type DiskView interface {
+	View
+	// ExceedsMemory reports whether part of the outputs is only on disk.
+	ExceedsMemory() bool
+	// StartOutputReads starts the disk reads that a query of ids needs. wait is nil if there are none.
+	// Otherwise it blocks until they are complete, and may be called until Release.
+	StartOutputReads(ids []OutputID) (wait func())
+	// StartConfirmationReads is StartOutputReads for GetConfirmationsBatch.
+	StartConfirmationReads(txids []chainhash.Hash) (wait func())
+}

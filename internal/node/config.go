@@ -76,6 +76,7 @@ func (c RPCConfig) GetLocalURL() string {
 // CacheConfig caps the database caches. They grow on demand.
 type CacheConfig struct {
 	StateMiB uint32 `toml:"state_mib" comment:"The most memory, in MiB, for cached EVM state."`
+	IndexMiB uint32 `toml:"index_mib" comment:"The most memory, in MiB, for the files of the output index. 0 lets them use all available memory."`
 }
 
 // DefaultConfig returns the values of the keys that a file may omit.

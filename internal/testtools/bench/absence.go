@@ -25,6 +25,7 @@ func (h *host) needsAbsenceTemplate() bool {
 func (h *host) openTemplate(ctx context.Context) (err error) {
 	config := template.Config{
 		Dataset: h.dataset, DatasetComplete: h.datasetComplete, Name: h.TemplateName, Node: h.Node, SimulatorExecutable: h.SimulatorExecutable, Logger: h.Logger,
+		NodeOverrides: h.scenario.Node,
 	}
 	if h.needsAbsenceTemplate() {
 		earlier := config

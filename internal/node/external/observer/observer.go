@@ -55,6 +55,8 @@ type Config struct {
 	ReplayDirectory string
 	// IndexDirectory holds the output index, which can be recomputed.
 	IndexDirectory string
+	// IndexCacheBytes is outputindex.Config.MaxCachedBytes.
+	IndexCacheBytes uint64
 	// Peers has the host:port of each external peer. The observer dials no other address.
 	Peers []string
 	// Dial is peers.Config.Dial.
@@ -173,6 +175,8 @@ func (o *Observer) loadStores() error {
 		Params:      o.config.Params,
 		Headers:     o.Headers(),
 		Logger:      o.config.Logger,
+
+		MaxCachedBytes: o.config.IndexCacheBytes,
 	}
 	if o.config.RetainsPinnedBodies || o.config.KeepsUndoLog {
 		indexConfig.MinUndoHeight = &o.config.GenesisPin.Height

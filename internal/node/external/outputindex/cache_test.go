@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
@@ -85,6 +86,17 @@ func TestCacheServesAReplayWhosePinsAreInTheBase(t *testing.T) {
 		h.getView(pin)
 		require.Equal(t, 1, h.countCachedOutputs(pin, outpoints...))
 		h.requireAnswers(pin)
+	}
+}
+
+func TestKeysThatAreReadOnceDoNotEvictThoseInUse(t *testing.T) {
+	h, funded, outpoints := newFundedHarness(t, 3*cacheChunkCount)
+	view, held := h.getView(funded), outpoints[:16]
+	for scanned := range slices.Chunk(outpoints, cacheChunkCount/8) {
+		require.NoError(t, view.GetOutputs(scanned, make([]bitcoin.Output, len(scanned))))
+		// A full bucket may lose a record. Without renewal, all of them leave the log.
+		require.Greater(t, h.countCachedOutputs(funded, held...), len(held)/2)
+		require.NoError(t, view.GetOutputs(held, make([]bitcoin.Output, len(held))))
 	}
 }
 

@@ -70,6 +70,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// MinUndoHeight is the lowest fork that the undo log must serve. Nil disables the log, which grows until SetMinUndoHeight raises this.
 	MinUndoHeight *bitcoin.Height
+	// MaxCachedBytes is shardstore.Config.MaxCachedBytes.
+	MaxCachedBytes uint64
 }
 
 // Index is the output index. It is safe for concurrent use.
@@ -124,6 +126,7 @@ func openStore(config Config, limits limits, fileSystem vfs.FS) (*shardstore.Sto
 		NetworkHash:        *config.Params.GenesisHash,
 		ShardCount:         limits.shardCount,
 		MaxRotationCommits: limits.maxRotationCommits,
+		MaxCachedBytes:     config.MaxCachedBytes,
 		Logger:             config.Logger,
 	})
 }

@@ -70,17 +70,22 @@ func (l *lookup) readRecords(ids []bitcoin.OutputID) ([]recordstore.Record, erro
 	return l.records, l.reader.base.ReadOutputs(l.baseIDs, l.visitOutput)
 }
 
-// readThroughCache returns a probe with the record of each of ids. l.reader is that of source.
-func (l *lookup) readThroughCache(source *view, ids []bitcoin.OutputID) ([]cacheProbe, error) {
-	cache, pin := source.cache, source.pin
+// probeCache returns a probe for each of ids, and sets l.uncachedIDs to those whose probe has no record.
+func (l *lookup) probeCache(source *view, ids []bitcoin.OutputID) []cacheProbe {
 	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
 	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
-	cache.findRecords(pin, ids, probes, &l.prefetches)
+	source.cache.findRecords(source.pin, ids, probes, &l.prefetches)
 	for index := range probes {
 		if probes[index].record == nil {
 			l.uncachedIDs = append(l.uncachedIDs, ids[index])
 		}
 	}
+	return probes
+}
+
+// readThroughCache returns a probe with the record of each of ids. l.reader is that of source.
+func (l *lookup) readThroughCache(source *view, ids []bitcoin.OutputID) ([]cacheProbe, error) {
+	cache, pin, probes := source.cache, source.pin, l.probeCache(source, ids)
 	if source.filler != nil {
 		cache.replayHitCount.Add(uint64(len(ids) - len(l.uncachedIDs)))
 	}

@@ -24,7 +24,7 @@ func TestSamePinGivesSameAnswers(t *testing.T) {
 	t.Parallel()
 	propertytest.Check(t, func(t *rapid.T) {
 		h := newHarness(t)
-		h.limits = drawLimits(t)
+		h.limits, h.config.MaxCachedBytes = drawLimits(t), rapid.Uint64Max(1).Draw(t, "maxCachedBytes")
 		h.openIndex(h.fileSystem)
 		machine := &indexMachine{harness: h, blocks: drawBlockTree(t, h.chain), executedPin: h.chain.Genesis}
 		machine.outpoints = listOutpoints(machine.blocks...)

@@ -83,10 +83,7 @@ func (v *view) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) er
 	clear(counts)
 	for start := 0; start < len(txids); start += maxIDsPerRead {
 		chunk := txids[start:min(start+maxIDsPerRead, len(txids))]
-		query.outpointIDs = query.outpointIDs[:0]
-		for _, txid := range chunk {
-			query.outpointIDs = append(query.outpointIDs, bitcoin.NewOutputID(wire.OutPoint{Hash: txid, Index: summaryVout}))
-		}
+		query.outpointIDs = appendSummaryIDs(query.outpointIDs[:0], chunk)
 		// A summary is adjacent to the outputs of its transaction, so this batch also prefetches them.
 		summaries, err := query.readRecords(query.outpointIDs)
 		if err != nil {

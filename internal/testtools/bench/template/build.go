@@ -91,6 +91,9 @@ func indexHistory(ctx context.Context, config Config, directory layout.Directory
 	}
 	validator := supervisor.NewValidator(config.Node, data, directory, topology, 0)
 	validator.Config.GenesisFile = genesisPath
+	if cache, isSet := config.NodeOverrides["cache"]; isSet {
+		validator.Overrides = map[string]any{"cache": cache}
+	}
 	if config.Base != nil {
 		// The chain of Base belongs to the complete genesis.
 		if err := errors.Join(config.Base.CopyTo(validator.Config), os.RemoveAll(filepath.Join(validator.Config.DerivedDirectory, chainName))); err != nil {

@@ -50,6 +50,8 @@ type Config struct {
 	Node                supervisor.Program
 	SimulatorExecutable string
 	Logger              *slog.Logger
+	// NodeOverrides is supervisor.Validator.Overrides. Its table "cache" decides whether the output index gets filters.
+	NodeOverrides map[string]any
 	// IsBeforeAbsence omits the last Dataset.Config.AbsenceBlockCount external blocks.
 	IsBeforeAbsence bool
 	// Base, unless nil, is the template with IsBeforeAbsence. A build continues from its files.

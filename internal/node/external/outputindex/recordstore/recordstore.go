@@ -140,3 +140,11 @@ type Snapshot interface {
 	// Release frees the snapshot. Call it exactly once.
 	Release()
 }
+
+// DiskSnapshot is a Snapshot whose disk reads can be started ahead of ReadOutputs.
+type DiskSnapshot interface {
+	// ExceedsMemory reports whether part of the versions is only on disk.
+	ExceedsMemory() bool
+	// StartReads is bitcoin.DiskView.StartOutputReads.
+	StartReads(ids []bitcoin.OutputID) (wait func())
+}

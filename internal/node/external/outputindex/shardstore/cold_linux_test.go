@@ -65,11 +65,7 @@ func fillColdStore(b *testing.B, store *Store) {
 
 // evictTable removes evicted from the page cache.
 func evictTable(b testing.TB, store *Store, evicted *table) {
-	file, err := os.Open(store.directory.getPath(evicted.description.Number.getFileName()))
-	require.NoError(b, err)
-	defer file.Close()
-	require.NoError(b, unix.Madvise(evicted.data, unix.MADV_DONTNEED))
-	require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	require.NoError(b, store.directory.evictPages(evicted))
 }
 
 func countDiskReadBytes(b *testing.B) float64 {

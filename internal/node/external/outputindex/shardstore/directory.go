@@ -34,6 +34,8 @@ type directory struct {
 	lastTableNumber atomic.Uint64
 	// exceedsMemory is set while the current tables do not fit the page cache.
 	exceedsMemory atomic.Bool
+	// memoryBytes is the size of that cache, at most MaxCachedBytes.
+	memoryBytes atomic.Uint64
 }
 
 func openDirectory(config Config) (*directory, error) {

@@ -34,6 +34,8 @@ type tableDescription struct {
 	RecordCount       uint32      `json:"record_count"`
 	DirectoryLength   uint32      `json:"directory_length,omitempty"`
 	DirectoryChecksum uint32      `json:"directory_checksum,omitempty"`
+	FilterLength      uint32      `json:"filter_length,omitempty"`
+	FilterChecksum    uint32      `json:"filter_checksum,omitempty"`
 }
 
 type shardDescription struct {

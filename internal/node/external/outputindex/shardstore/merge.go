@@ -2,6 +2,7 @@ package shardstore
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
@@ -78,16 +79,23 @@ func (s *Store) createBase(shardCount, maxRecordCount int, fill func(addVersionF
 	}
 	return s.directory.createTable(func(writer *tableWriter) error {
 		buckets := newBucketDirectory(maxRecordCount, recordsPerBucket)
+		var filter baseFilter
+		if s.directory.needsFilter(maxRecordCount * shardCount) {
+			filter = newBaseFilter(buckets)
+		}
 		err := fill(func(record *recordstore.Record, branch recordstore.BranchID) error {
 			_, key := locateID(&record.ID, shardCount)
 			buckets.countKey(key)
+			if filter != nil {
+				filter.addTxid(buckets.getBucket(key), &record.ID)
+			}
 			return writer.addVersion(record, branch)
 		})
 		if err != nil {
 			return err
 		}
 		buckets.sumCounts()
-		return writer.addDirectory(buckets)
+		return errors.Join(writer.addDirectory(buckets), writer.addFilter(filter))
 	})
 }
 

@@ -87,6 +87,9 @@ func (s *shard) scanRange(buffers *readBuffers, ids recordstore.IDRange, visit f
 	}
 	scan.base.index, _ = s.baseBuckets.getBounds(firstKey)
 	_, scan.base.end = s.baseBuckets.getBounds(max(firstKey, lastKey))
+	if isTransaction {
+		scan.base.index, scan.base.end = s.getBaseBounds(firstKey, &ids.First)
+	}
 	if err := scan.base.seekID(&ids.First); err != nil {
 		return false, err
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const (
@@ -43,6 +44,8 @@ func getVoutBit(id *bitcoin.OutputID) runEntry { return 1 << (id[len(id)-1] % 8)
 type shard struct {
 	base        *table
 	baseBuckets bucketDirectory
+	// baseFilter is empty if base was written with ample memory.
+	baseFilter baseFilter
 	// runEntries are in ascending order: by tag, then from the oldest run to the newest.
 	runEntries []runEntry
 	runBuckets bucketDirectory
@@ -76,10 +79,14 @@ func loadShard(base *table, index, shardCount int) (shard, error) {
 	if len(buckets) == 0 {
 		buckets = emptyBuckets
 	}
+	filter, filterErr := base.readFilter()
+	if len(filter) > 0 && len(filter) != getFilterLength(buckets) {
+		filterErr = errkind.Corruptf("the filter of table %s has %d words, expected %d", base.description.Number.getFileName(), len(filter), getFilterLength(buckets))
+	}
 	return shard{
-		base: base, baseBuckets: buckets, runBuckets: emptyBuckets,
+		base: base, baseBuckets: buckets, baseFilter: filter, runBuckets: emptyBuckets,
 		recordCount: base.recordCount, index: index, shardCount: shardCount,
-	}, err
+	}, cmp.Or(err, filterErr)
 }
 
 // addRun adds part, which it modifies, of the last of groupRuns, which s.runs precedes there. It does

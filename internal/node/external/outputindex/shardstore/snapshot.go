@@ -17,8 +17,10 @@ const (
 	// diskLookupsPerBatch replaces it while the tables exceed memory. It fills the queue of a disk.
 	diskLookupsPerBatch = 256
 	// The records that are prefetched from the start of a bucket, and of a runEntry.
-	maxPrefetchedBaseRecords = 8
-	prefetchedRunRecords     = 3
+	maxPrefetchedRecords = 8
+	prefetchedRunRecords = 3
+	// maxDiskPrefetchRecords is the part of a bucket that is read from disk at once: two or three pages.
+	maxDiskPrefetchRecords = 64
 )
 
 // snapshot implements recordstore.Snapshot. It holds a reference to each of its tables.
@@ -55,6 +57,8 @@ type readBuffers struct {
 	versions   []recordstore.Version
 	cursors    []cursor
 	runEntries []runEntry
+	// startedReads has the pages that the last prepareProbes requested from disk.
+	startedReads [][]byte
 }
 
 var readBufferPool = sync.Pool{New: func() any { return new(readBuffers) }}
@@ -87,17 +91,18 @@ func (s *snapshot) ReadOutputs(ids []bitcoin.OutputID, visit func(int, []records
 // prepareProbes sets b.probes[i] for ids[i]. A lookup has up to three dependent cache misses. Each
 // stage prefetches what the next one reads, so that the misses of different lookups overlap.
 func (b *readBuffers) prepareProbes(shards []shard, ids []bitcoin.OutputID) (err error) {
+	b.startedReads = b.startedReads[:0]
 	for index := range ids {
 		b.probes[index].prefetchBounds(&b.prefetches, shards, &ids[index])
 	}
 	b.prefetches.IssuePrefetches()
 	for index := range ids {
-		b.probes[index].prefetchBuckets(&b.prefetches)
+		b.probes[index].prefetchBuckets(b, &ids[index])
 	}
 	b.prefetches.IssuePrefetches()
 	defer b.prefetches.IssuePrefetches() // also after a memory fault, to empty the queue
 	for index := 0; index < len(ids) && err == nil; index++ {
-		err = b.probes[index].prefetchRunRecords(&b.prefetches, &ids[index])
+		err = b.probes[index].prefetchRunRecords(b, &ids[index])
 	}
 	return err
 }
@@ -118,18 +123,18 @@ func (p *probe) prefetchBounds(queue *prefetch.Queue, shards []shard, id *bitcoi
 	p.shard.runBuckets.prefetchBounds(queue, truncateToTag(key))
 }
 
-func (p *probe) prefetchBuckets(queue *prefetch.Queue) {
+func (p *probe) prefetchBuckets(buffers *readBuffers, id *bitcoin.OutputID) {
 	start, end := p.shard.runBuckets.getBounds(truncateToTag(p.key))
-	prefetch.AddRange(queue, p.shard.runEntries[start:min(end+1, len(p.shard.runEntries))])
-	p.baseStart, p.baseEnd = p.shard.baseBuckets.getBounds(p.key)
-	p.shard.base.prefetchRecords(queue, p.baseStart, min(p.baseEnd, p.baseStart+maxPrefetchedBaseRecords))
+	prefetch.AddRange(&buffers.prefetches, p.shard.runEntries[start:min(end+1, len(p.shard.runEntries))])
+	p.baseStart, p.baseEnd = p.shard.getBaseBounds(p.key, id)
+	buffers.prefetchRecords(p.shard.base, p.baseStart, p.baseEnd)
 }
 
-func (p *probe) prefetchRunRecords(queue *prefetch.Queue, id *bitcoin.OutputID) (err error) {
+func (p *probe) prefetchRunRecords(buffers *readBuffers, id *bitcoin.OutputID) (err error) {
 	p.runEntries, err = p.shard.appendRunEntries(p.runEntries[:0], p.key, id[:], getVoutBit(id))
 	for _, entry := range p.runEntries {
 		run, start := p.shard.locateRunRecords(entry)
-		run.prefetchRecords(queue, start, start+prefetchedRunRecords)
+		buffers.prefetchRecords(run, start, start+prefetchedRunRecords)
 	}
 	return err
 }

@@ -19,9 +19,11 @@
 package shardstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime/debug"
 	"slices"
 	"sort"
@@ -48,12 +50,15 @@ type Config struct {
 	ShardCount int
 	// MaxRotationCommits is the most commits that one rotation of merges takes, however small they are.
 	MaxRotationCommits int
-	Logger             *slog.Logger
+	// MaxCachedBytes, unless 0, limits the tables that stay in the page cache. The pages of the others stay for evictionPeriod.
+	MaxCachedBytes uint64
+	Logger         *slog.Logger
 }
 
 // Store is a recordstore.Store.
 type Store struct {
 	directory *directory
+	evictor   *evictor
 	current   *snapshot
 	metadata  []byte
 	// nextShard is the index of the shard whose last merge is the oldest.
@@ -78,6 +83,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, directory.lock.Close())
 	}
+	store.evictor = startEvictor(directory)
 	// After a process crash, the manifest that permits the deletions may not be durable yet.
 	if err = directory.syncEntries(); err == nil {
 		err = directory.removeOtherTables(store.current.listTables())
@@ -85,8 +91,14 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	directory.adviseReadahead(store.current.listTables(), process.ReadAvailableMemory())
+	store.applyMemoryLimit(store.current.listTables())
 	return store, nil
+}
+
+// applyMemoryLimit takes the current tables. Runs come first, so they stay cached: most lookups of recent outputs need them.
+func (s *Store) applyMemoryLimit(tables []*table) {
+	s.directory.adviseReadahead(tables, min(process.ReadAvailableMemory(), cmp.Or(s.directory.MaxCachedBytes, math.MaxUint64)))
+	s.evictor.setTables(tables)
 }
 
 func (s *Store) loadTables() error {
@@ -226,7 +238,7 @@ func (s *Store) publishShards(shards []shard, nextShard int, metadata []byte) er
 		next.Release()
 		return fmt.Errorf("write manifest: %w", err)
 	}
-	s.directory.adviseReadahead(next.listTables(), process.ReadAvailableMemory())
+	s.applyMemoryLimit(next.listTables())
 	// Releasing the tables after their deletion leaves the work of freeing them to unmapFile.
 	defer s.current.Release()
 	s.current, s.nextShard, s.metadata = next, nextShard, metadata
@@ -238,6 +250,7 @@ func (s *Store) NewSnapshot() recordstore.Snapshot { return newSnapshot(s.direct
 
 // Close implements recordstore.Store.
 func (s *Store) Close() error {
+	s.evictor.stop()
 	s.current.Release()
 	return s.directory.lock.Close()
 }

@@ -86,6 +86,7 @@ func TestSnapshotsMatchAModel(t *testing.T) {
 	propertytest.Check(t, func(t *rapid.T) {
 		config := newConfig()
 		config.ShardCount = rapid.IntRange(1, 20).Draw(t, "shardCount")
+		config.MaxCachedBytes = rapid.Uint64Max(1).Draw(t, "maxCachedBytes") // With 1, each base has a filter.
 		store, expected := openStore(t, config), model{}
 		ids := rapid.SliceOfN(rapid.Custom(drawID), 20, 80).Draw(t, "ids")
 		drawRecord := rapid.Custom(func(t *rapid.T) *recordstore.Record {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/platform/prefetch"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
@@ -27,7 +26,7 @@ type tableNumber uint64
 func (n tableNumber) getFileName() string { return fmt.Sprintf("%09d%s", n, tableSuffix) }
 
 // table is an immutable, memory-mapped file of records in key order. A directory follows the records:
-// a bucketDirectory in the base table of a shard, and a runDirectory in a run.
+// a bucketDirectory in the base table of a shard, and a runDirectory in a run. A base table may end with a baseFilter.
 //
 // A reader first uses a record and then calls verifyRecord, all under directory.recoverFault.
 type table struct {
@@ -60,7 +59,7 @@ func (d *directory) openTable(description tableDescription) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := result.recordCount*recordBytes + 4*int(description.DirectoryLength)
+	size := result.recordCount*recordBytes + 4*int(description.DirectoryLength) + 4*int(description.FilterLength)
 	if info.Size() != int64(size) {
 		return nil, errkind.Corruptf("table %s has %d bytes, expected %d", path, info.Size(), size)
 	}
@@ -90,7 +89,7 @@ func (d *directory) openTables(descriptions []tableDescription) ([]*table, error
 			return nil, err
 		}
 		tables = append(tables, opened)
-		opened.startRead(opened.recordCount*recordBytes, len(opened.data))
+		startRead(opened.getPages(opened.recordCount*recordBytes, len(opened.data)))
 		d.lastTableNumber.Store(max(d.lastTableNumber.Load(), uint64(description.Number)))
 	}
 	return tables, nil
@@ -115,26 +114,27 @@ func (t *table) unmapFile() {
 
 // readDirectory copies the table's directory to the heap, where one verification is enough.
 func (t *table) readDirectory() ([]uint32, error) {
-	encoded := slices.Clone(t.data[t.recordCount*recordBytes:])
-	if crc32.Checksum(encoded, castagnoliTable) != t.description.DirectoryChecksum {
-		return nil, errkind.Corruptf("the directory of table %s fails its checksum", t.description.Number.getFileName())
+	return t.readWords("directory", 0, t.description.DirectoryLength, t.description.DirectoryChecksum)
+}
+
+// readFilter is like readDirectory. The result is empty if the table has no filter.
+func (t *table) readFilter() (baseFilter, error) {
+	return t.readWords("filter", t.description.DirectoryLength, t.description.FilterLength, t.description.FilterChecksum)
+}
+
+// readWords returns wordCount of the words that follow the records.
+func (t *table) readWords(partName string, firstWord, wordCount, checksum uint32) ([]uint32, error) {
+	encoded := slices.Clone(t.data[t.recordCount*recordBytes+4*int(firstWord):][:4*int(wordCount)])
+	if crc32.Checksum(encoded, castagnoliTable) != checksum {
+		return nil, errkind.Corruptf("the %s of table %s fails its checksum", partName, t.description.Number.getFileName())
 	}
-	words := make([]uint32, t.description.DirectoryLength)
+	words := make([]uint32, wordCount)
 	_, err := binary.Decode(encoded, binary.LittleEndian, words)
 	return words, err
 }
 
 func (t *table) getRecord(index int) *encodedRecord {
 	return (*encodedRecord)(t.data[index*recordBytes:])
-}
-
-// prefetchRecords moves records toward the CPU cache: from memory, or from disk if the tables exceed memory.
-func (t *table) prefetchRecords(queue *prefetch.Queue, start, end int) {
-	startOffset, endOffset := start*recordBytes, min(end, t.recordCount)*recordBytes
-	if t.lacksReadahead.Load() {
-		t.startRead(startOffset, endOffset)
-	}
-	prefetch.AddRange(queue, t.data[startOffset:endOffset])
 }
 
 func (t *table) verifyRecord(index int) error {

@@ -42,12 +42,20 @@ func (w *tableWriter) addVersion(record *recordstore.Record, branch recordstore.
 
 // addDirectory follows the last addVersion.
 func (w *tableWriter) addDirectory(words []uint32) error {
+	return w.addWords(words, &w.description.DirectoryLength, &w.description.DirectoryChecksum)
+}
+
+// addFilter follows addDirectory. filter may be empty.
+func (w *tableWriter) addFilter(filter baseFilter) error {
+	return w.addWords(filter, &w.description.FilterLength, &w.description.FilterChecksum)
+}
+
+func (w *tableWriter) addWords(words []uint32, length, checksum *uint32) error {
 	encoded, err := binary.Append(nil, binary.LittleEndian, words)
 	if err != nil {
 		return err
 	}
-	w.description.DirectoryLength = uint32(len(words))
-	w.description.DirectoryChecksum = crc32.Checksum(encoded, castagnoliTable)
+	*length, *checksum = uint32(len(words)), crc32.Checksum(encoded, castagnoliTable)
 	_, err = w.buffer.Write(encoded)
 	return err
 }
