@@ -62,10 +62,11 @@ func compileBatchQuery(pushID *program.Program) []byte {
 }
 
 // indexOutputs returns a view source on a real output index, its pin, and the ids of its outputs.
-func indexOutputs(b *testing.B, chain *bitcointest.Chain) (viewsFunc, *bitcointest.Block, [][32]byte) {
+func indexOutputs(b *testing.B, chain *bitcointest.Chain, maxCachedBytes uint64) (viewsFunc, *bitcointest.Block, [][32]byte) {
 	headers := headertree.New(chain.Params)
 	index, err := outputindex.Open(outputindex.Config{
 		Directory: b.TempDir(), SpentWindow: 1024, Params: chain.Params, Headers: headers, Logger: slog.New(slog.DiscardHandler),
+		MaxCachedBytes: maxCachedBytes,
 	})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, index.Close()) })
@@ -82,6 +83,7 @@ func indexOutputs(b *testing.B, chain *bitcointest.Chain) (viewsFunc, *bitcointe
 		require.NoError(b, err)
 		require.NoError(b, index.ConnectBlock(outputindex.PrepareBlock(nodes[0], bitcointest.ParseBlock(body)), outputindex.Certified))
 	}
+	index.WaitForFlush()
 	return func(_ context.Context, hash chainhash.Hash) (bitcoin.View, error) {
 		return index.GetView(headers.Get(hash))
 	}, pin, ids
@@ -123,7 +125,7 @@ func packAudit(count uint64) []byte {
 // are uniformly random. One iteration is one block.
 func BenchmarkExecute(b *testing.B) {
 	chain := bitcointest.NewChain(1024)
-	views, pin, ids := indexOutputs(b, chain)
+	views, pin, ids := indexOutputs(b, chain, 0)
 	var senders []*executiontest.Account
 	h := executiontest.NewHarness(b, func(genesis *protocol.Genesis) {
 		genesis.External.SetPin(pin.Ref)

@@ -149,6 +149,7 @@ func Open(config Config) (*Chain, error) {
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),
 		logger:       config.Logger,
 	}
+	chain.processor.prefetcher = newPrefetcher(chain.processor.threadCount)
 	chain.speculator = &speculator{
 		processor:       chain.processor,
 		blocks:          stores.blocks,
@@ -206,7 +207,9 @@ func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *derivedBlock, 
 		}
 		c.logger.Warn("speculative execution failed; executing again", "height", payload.Height, "error", err)
 	}
-	return c.processor.deriveBlock(ctx, parent, payload, c.processor.newEntryDecoder(payload))
+	decoder := c.processor.newEntryDecoder(payload)
+	defer c.processor.startPrefetch(ctx, parent, payload, decoder)()
+	return c.processor.deriveBlock(ctx, parent, payload, decoder)
 }
 
 // Head holds the last executed block. The caller must not store to it.

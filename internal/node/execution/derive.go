@@ -34,6 +34,8 @@ type processor struct {
 	observeExecution func(*protocol.SealedPayload) func(isComplete bool)
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
+
+	prefetcher *prefetcher
 }
 
 func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view bitcoin.View) environment {
@@ -80,6 +82,7 @@ func (p *processor) deriveBlock(ctx context.Context, parent *derivedBlock, paylo
 	if err != nil {
 		return nil, fmt.Errorf("wait for the view at pin %s: %w", payload.Pin.BlockRef, err)
 	}
+	p.prefetcher.observeBlock(view, parent.state)
 
 	network, err := p.network.Epochs.Get(payload.Epoch)
 	if err != nil {

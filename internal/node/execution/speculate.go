@@ -90,6 +90,7 @@ func (s *speculator) countAtHeight(height protocol.Height) (count int) {
 
 func (s *speculator) runSpeculation(ctx context.Context, parent, child *speculation) (*derivedBlock, error) {
 	decoder := s.processor.newEntryDecoder(child.payload)
+	defer s.processor.startPrefetch(ctx, s.head.Load(), child.payload, decoder)()
 	parentBlock, err := s.waitForParentBlock(ctx, parent, child.payload, decoder)
 	if err != nil {
 		return nil, err

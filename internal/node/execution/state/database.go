@@ -53,6 +53,9 @@ type Database struct {
 	words *wordCache
 	codes *lru.SizeConstrainedCache[common.Hash, []byte]
 
+	// diskWaitNanoseconds is the result of Snapshot.GetDiskWaitTime.
+	diskWaitNanoseconds atomic.Int64
+
 	preloader      sync.WaitGroup
 	preloadFailure watch.Value[error]
 	isClosing      atomic.Bool

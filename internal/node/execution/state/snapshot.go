@@ -47,6 +47,8 @@ type reader struct {
 	database *Database
 	layers   []*layer
 	version  *diskVersion
+	// runDiskRead is nil outside NewPrefetchOverlay.
+	runDiskRead func(read func())
 }
 
 // newReader returns a reader of s with topLayers applied.
@@ -94,7 +96,7 @@ func (r *reader) readWord(key *wordKey, value *common.Hash) error {
 	if isCacheable && r.database.words.readWord(key, r.version.height, value) {
 		return nil
 	}
-	decoded, err := r.version.readRecord(key)
+	decoded, err := r.readUncachedRecord(key)
 	if *value = decoded.value; err == nil && isCacheable {
 		r.database.words.fillWord(key, r.version.height, value)
 	}

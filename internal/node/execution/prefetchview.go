@@ -1,0 +1,93 @@
+package execution
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/pinchain/pinchain/internal/bitcoin"
+)
+
+// maxWaitsPerTransaction is the number of queries for which a prefetched transaction gets true answers from disk. A wrong
+// prediction can end the transaction early, so it pays only where the waits of one transaction would delay the block.
+const maxWaitsPerTransaction = 32
+
+// prefetchView is the view of one prefetch worker. After maxWaitsPerTransaction, a query only starts its disk reads, and
+// is predicted to have the last true answer. So the reads of one long transaction overlap too.
+type prefetchView struct {
+	bitcoin.DiskView
+	waitForDisk func(wait func())
+	// waitCount is that of the current transaction.
+	waitCount int
+
+	lastOutput        bitcoin.Output
+	lastConfirmations uint32
+	ids               []bitcoin.OutputID
+}
+
+// finishReads takes a result of DiskView, and reports whether the query can be answered without a further wait.
+func (v *prefetchView) finishReads(wait func()) bool {
+	if wait == nil {
+		return true
+	}
+	if v.waitCount == maxWaitsPerTransaction {
+		return false
+	}
+	v.waitCount++
+	v.waitForDisk(wait)
+	return true
+}
+
+// answerOutputs either calls query, which fills outputs, or predicts the outputs with ids.
+func (v *prefetchView) answerOutputs(ids []bitcoin.OutputID, outputs []bitcoin.Output, query func() error) error {
+	if v.finishReads(v.StartOutputReads(ids)) {
+		err := query()
+		if len(outputs) > 0 {
+			v.lastOutput = outputs[len(outputs)-1]
+		}
+		return err
+	}
+	for index := range outputs {
+		if outputs[index] = v.lastOutput; v.lastOutput.Status != bitcoin.StatusAbsent {
+			outputs[index].ID = ids[index]
+		}
+	}
+	return nil
+}
+
+func (v *prefetchView) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Output) error {
+	return v.answerOutputs(ids, outputs, func() error { return v.DiskView.GetOutputsByID(ids, outputs) })
+}
+
+func (v *prefetchView) GetOutputs(outpoints []wire.OutPoint, outputs []bitcoin.Output) error {
+	v.ids = v.ids[:0]
+	for _, outpoint := range outpoints {
+		v.ids = append(v.ids, bitcoin.NewOutputID(outpoint))
+	}
+	return v.answerOutputs(v.ids, outputs, func() error { return v.DiskView.GetOutputs(outpoints, outputs) })
+}
+
+func (v *prefetchView) GetOutput(outpoint wire.OutPoint) (bitcoin.Output, error) {
+	outputs := make([]bitcoin.Output, 1)
+	err := v.GetOutputs([]wire.OutPoint{outpoint}, outputs)
+	return outputs[0], err
+}
+
+func (v *prefetchView) GetConfirmationsBatch(txids []chainhash.Hash, counts []uint32) error {
+	if v.finishReads(v.StartConfirmationReads(txids)) {
+		err := v.DiskView.GetConfirmationsBatch(txids, counts)
+		if len(counts) > 0 {
+			v.lastConfirmations = counts[len(counts)-1]
+		}
+		return err
+	}
+	for index := range counts {
+		counts[index] = v.lastConfirmations
+	}
+	return nil
+}
+
+func (v *prefetchView) GetConfirmations(txid chainhash.Hash) (uint32, error) {
+	counts := make([]uint32, 1)
+	err := v.GetConfirmationsBatch([]chainhash.Hash{txid}, counts)
+	return counts[0], err
+}
