@@ -17,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/payloadfile"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -45,10 +46,12 @@ type Parts struct {
 	Mesh        *p2p.Mesh
 	Observer    *observer.Observer
 	Application consensus.Application
-	Pool        *mempool.Pool
-	Chain       *execution.Chain
-	Checkpoints *checkpoint.Tracker
-	Changes     *epochs.Service
+	// PayloadCatalog is that of the payload log.
+	PayloadCatalog *payloadfile.Catalog
+	Pool           *mempool.Pool
+	Chain          *execution.Chain
+	Checkpoints    *checkpoint.Tracker
+	Changes        *epochs.Service
 	// Signer and Collectors are nil on a follower.
 	Collectors          *collectors.Service
 	FindOldestDuty      func() consensus.Duty
@@ -74,6 +77,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		return simplex.NewFollower(config), nil
 	}
 	config.HasCompleteLog, config.Recovery, config.Continuity = parts.Changes.HasCompleteLog(), parts.Readiness, parts.Config.LocateContinuity(parts.Keys)
+	config.PayloadCatalog = parts.PayloadCatalog
 	if parts.IsFirstEngine && parts.Network.Epoch() > 0 {
 		config.PreviousDirectory = parts.Config.getConsensusDirectory(parts.Network.Epoch() - 1)
 	}
@@ -87,6 +91,7 @@ func (v *validator) getParts(e *epoch) Parts {
 		Application: e.ordering.Application, Pool: v.pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.ordering.FindOldestDuty(time.Since(start)) },
 		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness, IsFirstEngine: v.getEpoch() == nil,
+		PayloadCatalog: v.payloads.Catalog(),
 		ObserveLeaderChange: func() {
 			current := e.engine.GetLeadership()
 			v.path.ObserveLeaders(current.Term)

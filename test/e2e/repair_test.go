@@ -36,10 +36,14 @@ func TestValidatorRepairsThreeDamagedStoresInOneStart(t *testing.T) {
 		return errors.Is(err, fs.ErrNotExist)
 	}, waitTimeout, pollInterval)
 
-	// The network's cleanup rejects any other error in the log.
+	n.removeRepairMessages(damaged, 3)
+}
+
+// removeRepairMessages stops a validator and removes the errors of expectedCount repairs from its log. The network's cleanup rejects any other.
+func (n *syncNetwork) removeRepairMessages(index, expectedCount int) {
 	const repairMessage = `level=ERROR msg="discarding corrupt data`
-	n.killValidator(damaged)
-	log := n.readLog(damaged)
-	require.Equal(t, 3, strings.Count(log, repairMessage))
-	require.NoError(t, os.WriteFile(n.getPath(damaged, "node.log"), []byte(strings.ReplaceAll(log, repairMessage, "")), 0o600))
+	n.killValidator(index)
+	log := n.readLog(index)
+	require.Equal(n.t, expectedCount, strings.Count(log, repairMessage))
+	require.NoError(n.t, os.WriteFile(n.getPath(index, "node.log"), []byte(strings.ReplaceAll(log, repairMessage, "")), 0o600))
 }

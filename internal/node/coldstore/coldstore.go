@@ -72,6 +72,8 @@ type Config struct {
 	GenesisHash common.Hash
 	Name        string
 	Logger      *slog.Logger
+	// FindRecord, unless nil, replaces the read of the value at a height from Database.
+	FindRecord func(protocol.Height) (record []byte, found bool, err error)
 	// HasUnmovableRecord, unless nil, reports whether the database has the record at a height under another key.
 	HasUnmovableRecord func(protocol.Height) (bool, error)
 }
@@ -108,6 +110,11 @@ func (s *Store) RecordBackfill(heights gaps.Range) {
 // Open reads no file.
 func Open(config Config) (*Store, error) {
 	s := &Store{config: config, failureLog: rate.Sometimes{Interval: failureLogInterval}}
+	if config.FindRecord == nil {
+		s.config.FindRecord = func(height protocol.Height) ([]byte, bool, error) {
+			return kvstore.Get(config.Database, s.encodeKey(height))
+		}
+	}
 	var movedHeight uint64
 	if err := errors.Join(s.readMetadata(movedHeightKey, &movedHeight), s.readMetadata(damagedHeightsKey, &s.damaged)); err != nil {
 		return nil, err

@@ -17,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
-	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -88,7 +87,7 @@ func (s *Store) writeFile(ctx context.Context, heights gaps.Range) (checksums re
 func (s *Store) writeEntries(ctx context.Context, file io.Writer, heights gaps.Range) (checksums recordChecksums, _ error) {
 	archive, resumedAt := zip.NewWriter(file), time.Now()
 	for height := heights.First; height <= heights.Last; height++ {
-		record, found, err := kvstore.Get(s.config.Database, s.encodeKey(height))
+		record, found, err := s.config.FindRecord(height)
 		if !found && err == nil {
 			// Backfill replaces only the damaged records of a file.
 			moved, readErr := s.readRecord(height)

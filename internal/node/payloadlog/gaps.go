@@ -63,5 +63,8 @@ func (l *Log) PrunePayloads(limit protocol.Height) error {
 	if err := batch.DeleteRange(encodeKey(pruned.First), encodeKey(pruned.Last+1), nil); err != nil {
 		return err
 	}
-	return l.gapTracker.CommitGap(batch, pruned, pebble.NoSync)
+	if err := l.gapTracker.CommitGap(batch, pruned, pebble.NoSync); err != nil {
+		return err
+	}
+	return classifyLogError(l.removeUnusedLinks(pruned.Last))
 }

@@ -2,7 +2,8 @@
 //
 // The log is a hash chain from the genesis hash, with gaps only where a snapshot skipped payloads or
 // they were pruned. It does not depend on the consensus engine. Keys are | 'p' | height, 8 big-endian |,
-// and values are payload encodings. Old ones may have moved to a cold directory.
+// and a value is the payload's encoding or its location in a file of package payloadfile. Old payloads may have
+// moved to a cold directory.
 package payloadlog
 
 import (
@@ -13,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -21,6 +23,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/payloadfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -28,8 +31,8 @@ import (
 )
 
 const (
-	// formatVersion 2 may have payloads in cold files.
-	formatVersion = 2
+	// formatVersion 2 may have payloads in cold files, and version 3 in payload files.
+	formatVersion = 3
 	keyPrefix     = 'p'
 	// memTableBytes holds several full payloads, so that an append does not wait for a flush.
 	memTableBytes = 32 << 20
@@ -41,10 +44,18 @@ type Log struct {
 	last       watch.Value[*protocol.SealedPayload]
 	gapTracker *gaps.Tracker
 	cold       *coldstore.Store
+	logger     *slog.Logger
 
-	// appendMutex guards the changes of last, and skippedHeight, which is that of the last SkipTo or AdoptColdPayloads.
+	files          payloadfile.Directory
+	catalog        payloadfile.Catalog
+	linkFailureLog rate.Sometimes
+	// removalMutex is held shared from the lookup of a location until its payload is read.
+	removalMutex sync.RWMutex
+
+	// appendMutex guards the changes of last, lastLink, and skippedHeight, which is that of the last SkipTo or AdoptColdPayloads.
 	appendMutex   sync.Mutex
 	skippedHeight protocol.Height
+	lastLink      fileLink
 }
 
 // Open opens or creates the log in directory. coldDirectory is coldstore.Config.Directory.
@@ -67,10 +78,10 @@ func getIdentity(network *protocol.Network) kvstore.Identity {
 	return kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: network.GenesisHash}
 }
 
-func openColdStore(db *pebble.DB, filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) (*coldstore.Store, error) {
-	return coldstore.Open(coldstore.Config{
+func buildColdConfig(db *pebble.DB, filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) coldstore.Config {
+	return coldstore.Config{
 		Database: db, Prefix: keyPrefix, FS: filesystem, Directory: directory, GenesisHash: network.GenesisHash, Name: "payloads", Logger: logger,
-	})
+	}
 }
 
 // OpenReadOnly opens the log of a stopped node, and modifies no file.
@@ -83,9 +94,12 @@ func openWithOptions(directory, coldDirectory string, network *protocol.Network,
 	if err != nil {
 		return nil, classifyLogError(err)
 	}
-	gapTracker, gapsErr := gaps.LoadTracker(db)
-	cold, coldErr := openColdStore(db, options.FS, coldDirectory, network, logger)
-	log := &Log{db: db, gapTracker: gapTracker, cold: cold}
+	log := &Log{db: db, logger: logger, files: payloadfile.Directory{FS: options.FS, Path: directory}, linkFailureLog: rate.Sometimes{Interval: time.Hour}}
+	coldConfig := buildColdConfig(db, options.FS, coldDirectory, network, logger)
+	coldConfig.FindRecord = log.findEncoding
+	var gapsErr, coldErr error
+	log.gapTracker, gapsErr = gaps.LoadTracker(db)
+	log.cold, coldErr = coldstore.Open(coldConfig)
 	var last *protocol.SealedPayload
 	if err = cmp.Or(gapsErr, coldErr); err == nil {
 		last, err = log.readLast(network)
@@ -111,7 +125,7 @@ func (l *Log) readLast(network *protocol.Network) (*protocol.SealedPayload, erro
 
 // readPayload returns the result of decode for the stored payload at height.
 func readPayload[Result any](l *Log, height protocol.Height, decode func([]byte) (Result, error)) (result Result, err error) {
-	encoding, found, err := kvstore.Get(l.db, encodeKey(height))
+	encoding, found, err := l.findEncoding(height)
 	if err == nil && !found {
 		encoding, found, err = l.cold.ReadMovedRecord(height)
 	}
@@ -134,13 +148,13 @@ func encodeKey(height protocol.Height) []byte {
 // Last returns the highest durable payload, which is the genesis payload in an empty log.
 func (l *Log) Last() *watch.Value[*protocol.SealedPayload] { return &l.last }
 
-// Append stores a chain of descendants of the last payload with one sync, and returns once they are
-// durable. It ignores a payload that SkipTo has passed.
+// Append stores a chain of descendants of the last payload with one sync, and another for each new link. It returns
+// once they are durable. It ignores a payload that SkipTo has passed.
 func (l *Log) Append(payloads ...*protocol.SealedPayload) error {
 	l.appendMutex.Lock()
 	defer l.appendMutex.Unlock()
-	batch, last := l.db.NewBatch(), l.last.Load()
-	defer batch.Close()
+	last := l.last.Load()
+	var added []*protocol.SealedPayload
 	for _, payload := range payloads {
 		if l.skippedHeight > 0 && payload.Height <= l.skippedHeight {
 			continue
@@ -149,13 +163,17 @@ func (l *Log) Append(payloads ...*protocol.SealedPayload) error {
 			return errkind.Invalidf("payload %d with parent %s does not follow payload %d with hash %s",
 				payload.Height, payload.ParentHash, last.Height, last.Hash)
 		}
-		if err := batch.Set(encodeKey(payload.Height), payload.Encoding, nil); err != nil {
+		added, last = append(added, payload), payload
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	batch := l.db.NewBatch()
+	defer batch.Close()
+	for _, payload := range added {
+		if err := batch.Set(encodeKey(payload.Height), l.buildValue(payload), nil); err != nil {
 			return err
 		}
-		last = payload
-	}
-	if batch.Empty() {
-		return nil
 	}
 	if err := batch.Commit(pebble.Sync); err != nil {
 		return fmt.Errorf("write payload %d: %w", last.Height, err)
@@ -201,7 +219,7 @@ func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protoco
 
 // MovePayloads moves payloads up to limit, which is below the last one, to the cold directory.
 func (l *Log) MovePayloads(ctx context.Context, limit protocol.Height) error {
-	return classifyLogError(l.cold.MoveRecords(ctx, limit, l.ListGaps()))
+	return classifyLogError(errors.Join(l.cold.MoveRecords(ctx, limit, l.ListGaps()), l.removeUnusedLinks(limit)))
 }
 
 // Close closes the log.

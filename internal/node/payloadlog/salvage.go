@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/payloadfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -33,6 +35,9 @@ func classifyLogError(err error) error {
 func SalvageLog(ctx context.Context, filesystem vfs.FS, directory, coldDirectory string, network *protocol.Network, logger *slog.Logger) (string, error) {
 	return kvstore.Salvage{
 		Directory: directory, Identity: getIdentity(network), Options: buildOptions(filesystem), Logger: logger,
+		ResolveValue: func(value []byte) ([]byte, error) {
+			return resolveValue(payloadfile.Directory{FS: filesystem, Path: directory}, value)
+		},
 		IsValidRecord: func(key, value []byte) bool {
 			payload, err := protocol.DecodePayload(value)
 			return err == nil && bytes.Equal(key, encodeKey(payload.Height))
@@ -42,7 +47,7 @@ func SalvageLog(ctx context.Context, filesystem vfs.FS, directory, coldDirectory
 			if err != nil {
 				return err
 			}
-			cold, err := openColdStore(db, filesystem, coldDirectory, network, logger)
+			cold, err := coldstore.Open(buildColdConfig(db, filesystem, coldDirectory, network, logger))
 			if err != nil {
 				return err
 			}

@@ -39,6 +39,13 @@ func (m *Monitor) Run(ctx context.Context) error {
 	}
 }
 
+// ReportCorruption passes damage outside Pebble's own files to the Monitor of filesystem, if it has one.
+func ReportCorruption(filesystem vfs.FS, err error) {
+	if monitored, isMonitored := filesystem.(*monitoredFS); isMonitored {
+		monitored.reportCorruption(err)
+	}
+}
+
 type monitoredFS struct {
 	vfs.FS
 	monitor   *Monitor

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 // The replacement of a damaged database has incompleteSuffix until it is durable, and then completeSuffix.
@@ -31,6 +32,8 @@ type Salvage struct {
 	Identity  Identity
 	Options   *pebble.Options
 	Logger    *slog.Logger
+	// ResolveValue, if set, replaces each value before IsValidRecord. After errkind.ErrCorrupt the record is omitted.
+	ResolveValue func(value []byte) ([]byte, error)
 	// IsValidRecord selects the records to copy. It also receives entries of Pebble's own metadata.
 	IsValidRecord func(key, value []byte) bool
 	// WriteMetadata, if set, runs after the last record is copied.
@@ -94,8 +97,8 @@ func (s Salvage) copyRecords(ctx context.Context, filesystem vfs.FS, destination
 			if bytes.Equal(key, identityKey) {
 				_, identityErr := compareIdentity(value, s.Identity)
 				err = cmp.Or(err, identityErr)
-			} else if err == nil && s.IsValidRecord(key, value) {
-				err = destination.Set(key, value, pebble.NoSync)
+			} else if err == nil {
+				err = s.copyRecord(key, value, destination)
 			}
 		}
 		if isLog {
@@ -108,4 +111,16 @@ func (s Salvage) copyRecords(ctx context.Context, filesystem vfs.FS, destination
 		}
 	}
 	return nil
+}
+
+func (s Salvage) copyRecord(key, value []byte, destination *pebble.DB) (err error) {
+	if s.ResolveValue != nil {
+		if value, err = s.ResolveValue(value); errors.Is(err, errkind.ErrCorrupt) {
+			return nil
+		}
+	}
+	if err != nil || !s.IsValidRecord(key, value) {
+		return err
+	}
+	return destination.Set(key, value, pebble.NoSync)
 }

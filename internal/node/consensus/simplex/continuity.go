@@ -73,7 +73,7 @@ func (e *Engine) endsInLegacyEpoch() (isLegacy bool, err error) {
 		return false, err
 	}
 	isLegacy, err = previous.isLegacy()
-	return isLegacy, errors.Join(err, previous.db.Close())
+	return isLegacy, errors.Join(err, previous.Close())
 }
 
 func (e *Engine) commitWrite(write WriteLog) error {

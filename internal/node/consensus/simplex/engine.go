@@ -1,6 +1,7 @@
 package simplex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,12 +15,13 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/payloadfile"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Config describes one validator's engine. All fields but the booleans and RetainedBlocks are required.
+// Config describes one validator's engine. All fields but the booleans, PayloadCatalog and RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
@@ -27,6 +29,8 @@ type Config struct {
 	// Directory, on FS, holds the write-ahead log, the finalizations and the evidence.
 	FS        vfs.FS
 	Directory string
+	// PayloadCatalog receives the payloads that are in files of Directory, so that Application need not write them again.
+	PayloadCatalog *payloadfile.Catalog
 	// HasCompleteLog is MachineConfig.HasCompleteLog.
 	HasCompleteLog bool
 	// Continuity proves that Directory has the votes of Signer.
@@ -82,6 +86,7 @@ func Open(config Config) (*Engine, error) {
 		return nil, err
 	}
 	store.archiveRetention.HeightCount = config.RetainedBlocks
+	store.files.writer.Catalog = cmp.Or(config.PayloadCatalog, store.files.writer.Catalog)
 	e := &Engine{config: config, store: store, transport: newTransport(config)}
 	if err := e.checkContinuity(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -96,7 +101,7 @@ func (e *Engine) getArchive() Archive {
 }
 
 // Close implements consensus.Engine.
-func (e *Engine) Close() error { return e.store.db.Close() }
+func (e *Engine) Close() error { return e.store.Close() }
 
 // NextLeaders implements consensus.Engine.
 func (e *Engine) NextLeaders(count int) []quorum.ValidatorIndex {

@@ -263,7 +263,7 @@ func TestBlockIsDeliveredOnlyAfterItsFinalizationIsOnDisk(t *testing.T) {
 	entry, err := recovered.readArchiveEntry(1)
 	require.NoError(t, err)
 	require.NoError(t, entry.Finalization.Verify(c.fixture.Network.ValidatorSet))
-	records, err := readValues[Record](recovered, logPrefix)
+	records, err := recovered.loadRecords()
 	require.NoError(t, err)
 	require.True(t, slices.ContainsFunc(records, func(r Record) bool { return r.Block != nil && r.Block.Header == entry.Header }))
 	require.True(t, slices.ContainsFunc(records, func(r Record) bool { return r.Vote != nil && r.Vote.Ballot == entry.Finalization.Ballot }))
@@ -278,7 +278,7 @@ func TestPruningTheLogKeepsEvidenceAndLaterViews(t *testing.T) {
 	require.NoError(t, engine.commitWrite(WriteLog{Records: records}))
 	require.NoError(t, engine.commitWrite(WriteLog{PruneBelow: secondTermView}))
 
-	remaining, err := readValues[Record](engine.store, logPrefix)
+	remaining, err := engine.store.loadRecords()
 	require.NoError(t, err)
 	require.Equal(t, records[1:], remaining)
 	listed, err := engine.ListEvidence()

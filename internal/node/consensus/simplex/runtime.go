@@ -48,7 +48,7 @@ func newRuntime(e *Engine) *runtime {
 
 func (r *runtime) run(ctx context.Context) error {
 	defer close(r.transport.stopped)
-	records, err := readValues[Record](r.store, logPrefix)
+	records, err := r.store.loadRecords()
 	if err != nil {
 		return fmt.Errorf("read the write-ahead log: %w", err)
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
+	"github.com/pinchain/pinchain/internal/node/payloadfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -22,9 +24,9 @@ import (
 //	| 'a' | height |                   ArchiveEntry
 //	| 'd' |                            WriteLog.HasLostData of the last write
 //	| 'e' | validator index |          Evidence
-//	| 'l' | view | 'b' | digest, 32 |  Record with a block
-//	| 'l' | view | 'c' | vote kind |   Record with a certificate
-//	| 'l' | view | 'v' | vote kind |   Record with an own vote
+//	| 'l' | view | 'b' | digest, 32 |  storedRecord with a block
+//	| 'l' | view | 'c' | vote kind |   storedRecord with a certificate
+//	| 'l' | view | 'v' | vote kind |   storedRecord with an own vote
 //	| 'm' |                            continuity.Mark of the last write
 //	| 'r' |                            WriteLog.HasLostVotes, from a release without marks
 //
@@ -38,15 +40,17 @@ const (
 	recoveryPrefix = 'r'
 
 	// Version 2 adds terms. The records of version 1 are a subset, but its program would misread a nullify vote.
-	storeFormatVersion = 2
+	// Version 3 adds payload files.
+	storeFormatVersion = 3
 	// memTableBytes is large enough that most logged payloads are pruned before they reach a table.
 	memTableBytes = 64 << 20
 )
 
 // store holds the write-ahead log, the archive and the evidence. Only writeLog and writeArchive
-// are not safe for concurrent use with themselves.
+// are not safe for concurrent use with themselves, nor writeLog with loadRecords.
 type store struct {
 	db               *pebble.DB
+	files            payloadFiles
 	prunedBelow      View
 	archiveRetention kvstore.Retention
 }
@@ -57,8 +61,11 @@ func openStore(filesystem vfs.FS, directory string, network *protocol.Network, l
 	if err != nil {
 		return nil, errkind.MarkIrreplaceable(err)
 	}
-	return &store{db: db, archiveRetention: kvstore.Retention{Prefix: archivePrefix}}, nil
+	files := newPayloadFiles(payloadfile.Directory{FS: filesystem, Path: directory})
+	return &store{db: db, files: files, archiveRetention: kvstore.Retention{Prefix: archivePrefix}}, nil
 }
+
+func (s *store) Close() error { return errors.Join(s.files.writer.Close(), s.db.Close()) }
 
 func encodeKey[T ~uint64](prefix byte, number T) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(number))
@@ -84,13 +91,16 @@ func encodeRecordKey(record Record) []byte {
 }
 
 func (s *store) writeLog(write WriteLog, mark continuity.Mark) error {
+	lowestView := max(write.PruneBelow, s.prunedBelow)
+	records := slices.DeleteFunc(slices.Clone(write.Records), func(record Record) bool { return record.View() < lowestView })
+	stored, err := s.files.storePayloads(records)
+	if err != nil {
+		return err
+	}
 	batch := s.db.NewBatch()
 	defer batch.Close()
-	for _, record := range write.Records {
-		if record.View() < write.PruneBelow {
-			continue
-		}
-		if err := batch.Set(encodeRecordKey(record), protocol.MustEncodeRLP(&record), nil); err != nil {
+	for index, record := range records {
+		if err := batch.Set(encodeRecordKey(record), protocol.MustEncodeRLP(&stored[index]), nil); err != nil {
 			return err
 		}
 	}
@@ -106,7 +116,21 @@ func (s *store) writeLog(write WriteLog, mark continuity.Mark) error {
 		}
 		s.prunedBelow = write.PruneBelow
 	}
-	return batch.Commit(pebble.Sync)
+	startTime := time.Now()
+	if err := batch.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	s.files.recordSyncTime(time.Since(startTime))
+	return s.files.removeFiles(lowestView)
+}
+
+// loadRecords returns the write-ahead log.
+func (s *store) loadRecords() ([]Record, error) {
+	stored, err := readValues[storedRecord](s, logPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return s.files.loadPayloads(stored)
 }
 
 // loadMark returns the zero Mark if no write has stored one.
@@ -126,7 +150,7 @@ func (s *store) isLegacy() (bool, error) {
 	if hasLostVotes, err := readValues[bool](s, recoveryPrefix); err != nil || len(hasLostVotes) > 0 {
 		return slices.Equal(hasLostVotes, []bool{false}), err
 	}
-	records, err := readValues[Record](s, logPrefix)
+	records, err := s.loadRecords()
 	return len(records) > 0, err
 }
 

@@ -1,7 +1,11 @@
 package simplex
 
 import (
+	"crypto/sha256"
 	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,25 +13,49 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/crashtest"
 )
 
 // Step k logs the block of view k with a vote, prunes the log below view k and archives the block.
 func TestStoreDiskFaults(t *testing.T) {
+	t.Run("payloads in records", func(t *testing.T) { checkStoreDiskFaults(t, 0) })
+	t.Run("payloads in files", func(t *testing.T) { checkStoreDiskFaults(t, minFilePayloadBytes) })
+}
+
+// openStoreWithSmallFiles returns a store that starts a file for every two results of padPayload, however slow its disk is.
+func openStoreWithSmallFiles(filesystem vfs.FS, directory string, network *protocol.Network) (*store, error) {
+	s, err := openStore(filesystem, directory, network, discardLogger)
+	if err == nil {
+		s.files.writer.FileBytes, s.files.maxSyncTime = 2*randomPaddingBytes, math.MaxInt64
+	}
+	return s, err
+}
+
+const randomPaddingBytes = 3000
+
+// padPayload appends byteCount bytes, which compress to about randomPaddingBytes.
+func padPayload(payload []byte, byteCount int) []byte {
+	padding := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8(sha256.Sum256(payload)).Read(padding[:min(byteCount, randomPaddingBytes)]) // It never fails.
+	return slices.Concat(payload, padding)
+}
+
+func checkStoreDiskFaults(t *testing.T, paddingBytes int) {
 	const directory = "/data/consensus"
 	h := newHarness(t, 4)
 	var writes []WriteLog
 	var segments []*Segment
 	for index := range 5 {
 		chain := h.buildSegment(index + 1)
-		block := &Block{chain.Headers[index], chain.Payloads[index]}
+		block := &Block{chain.Headers[index], padPayload(chain.Payloads[index], paddingBytes)}
 		writes = append(writes, WriteLog{Records: []Record{{Block: block}, {Vote: h.signVote(h.self, chain.Finalization.Ballot)}}, PruneBelow: block.Header.View})
 		segments = append(segments, &Segment{Headers: chain.Headers[index:], Finalization: chain.Finalization})
 	}
 	crashtest.Run(t, crashtest.Subject{
 		MaxCaseCount: 40,
 		Write: func(filesystem vfs.FS, confirm func(int)) error {
-			s, err := openStore(filesystem, directory, h.network, discardLogger)
+			s, err := openStoreWithSmallFiles(filesystem, directory, h.network)
 			if err != nil {
 				return err
 			}
@@ -37,15 +65,15 @@ func TestStoreDiskFaults(t *testing.T) {
 				}
 				confirm(index + 1)
 			}
-			return errors.Join(err, s.db.Close())
+			return errors.Join(err, s.Close())
 		},
 		Verify: func(t *testing.T, filesystem vfs.FS, confirmedStep int) error {
-			s, err := openStore(filesystem, directory, h.network, discardLogger)
+			s, err := openStoreWithSmallFiles(filesystem, directory, h.network)
 			if err != nil {
 				return err
 			}
-			defer s.db.Close()
-			records, err := readValues[Record](s, logPrefix)
+			defer s.Close()
+			records, err := s.loadRecords()
 			if err != nil || confirmedStep <= 0 {
 				return err
 			}

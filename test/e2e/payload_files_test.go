@@ -1,0 +1,55 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node"
+)
+
+func TestLargePayloadsSurviveAKillOfAllValidatorsAndADamagedFile(t *testing.T) {
+	runInParallel(t)
+	const damaged, maxBurstCount = 3, 20
+	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Consensus.BlockInterval.Duration = 50 * time.Millisecond })
+	var (
+		receipts []*types.Receipt
+		links    []string
+		err      error
+	)
+	for burstCount := 0; len(links) == 0; burstCount++ {
+		if burstCount == maxBurstCount {
+			t.Skip("the disk syncs too slowly for payload files")
+		}
+		receipts = append(receipts, n.sendBurst(damaged, 8, 40_000)...)
+		links, err = filepath.Glob(n.getPath(damaged, "data", "payloads", "*.payloads"))
+		require.NoError(t, err)
+	}
+	for index := range n.Validators {
+		n.killValidator(index)
+	}
+	for index := range n.Validators {
+		n.startValidator(index)
+	}
+	// The consensus store then no longer refers to the file.
+	n.waitForBlocks(damaged, 100)
+	n.killValidator(damaged)
+	require.NoError(t, os.Truncate(slices.Min(links), 100))
+	n.startValidator(damaged)
+
+	for _, index := range []int{0, damaged} {
+		for _, expected := range receipts {
+			require.Eventually(t, func() bool {
+				actual, err := n.Validators[index].Client.GetVerifiedReceipt(t.Context(), expected.TxHash)
+				return err == nil && actual.BlockHash == expected.BlockHash
+			}, waitTimeout, pollInterval)
+		}
+	}
+	require.DirExists(t, n.getPath(damaged, "data", "payloads.damaged-1"))
+	n.removeRepairMessages(damaged, 1)
+}
