@@ -165,6 +165,20 @@ func TestPruningRemovesOnlyLinksWithoutRecords(t *testing.T) {
 	requireStoredPayloads(t, log.Log, payloads[5:])
 }
 
+func TestPowerLossRestoresNoRecordOfARemovedLink(t *testing.T) {
+	network, filesystem := protocoltest.NewFixture(t, 1).Network, vfs.NewCrashableMem()
+	log := mustOpenVotingLog(t, filesystem, network)
+	defer log.Close()
+	require.NoError(t, log.finalizePayloads(buildPayloads(network, payloadsPerFile+1)[1:]...))
+	require.NoError(t, log.PrunePayloads(payloadsPerFile))
+	require.NoError(t, durablefs.SyncDirectory(filesystem, logDirectory)) // The kernel may do this at any time.
+
+	recovered := mustOpenVotingLog(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), network)
+	defer recovered.Close()
+	requireLinks(t, recovered, payloadsPerFile+1)
+	require.Equal(t, gaps.Set{{First: 1, Last: payloadsPerFile}}, recovered.ListGaps())
+}
+
 func TestAppendCopiesAPayloadWhoseFileCannotBeLinked(t *testing.T) {
 	network := protocoltest.NewFixture(t, 1).Network
 	log, payloads := mustOpenVotingLog(t, vfs.NewMem(), network), buildPayloads(network, 2)

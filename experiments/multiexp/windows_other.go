@@ -1,0 +1,8 @@
+//go:build !amd64
+
+package multiexp
+
+// IsSupported reports whether the processor can run ComputeSum.
+func IsSupported() bool { return false }
+
+func sumWindows([]affineLimbs, []scalarWords, int, *projectiveLanes) { panic("multiexp needs amd64") }
