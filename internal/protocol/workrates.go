@@ -1,6 +1,12 @@
 package protocol
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/ethereum/go-ethereum/common"
+)
 
 // WorkRates are the prices of the work meter, in the unit of Work.Total. Gas that none of them replaces
 // counts as work of the same amount. BenchmarkWorkSurvey compares them with measured times.
@@ -102,4 +108,40 @@ var version2Rates = WorkRates{
 		{18: 0x01}: 150, // P256VERIFY
 	},
 	MaxParallelPrecompileCall: 250_000,
+}
+
+// newVersion4Rates prices each opcode by its time in the interpreter's slower tier, with every dispatch mispredicted.
+// See journal/decisions/opcode-prices.md.
+func newVersion4Rates() *WorkRates {
+	rates := version2Rates
+	rates.ChecksSurchargeAtEnd, rates.DiscountedGas = true, 0
+	rates.Opcodes = []OpcodeRate{
+		{110, slices.Concat(listNumbered("PUSH", 0, 32), listNumbered("DUP", 1, 16), listNumbered("SWAP", 1, 16), []string{"POP"})},
+		{130, []string{"ADD", "SUB", "LT", "GT", "EQ", "ISZERO", "AND", "OR", "XOR", "NOT", "MLOAD", "MSTORE"}},
+		{200, []string{"JUMPI"}},
+		{250, []string{"JUMP"}},
+		{700, []string{"DIV", "MOD"}},
+		{1000, []string{"SDIV", "SMOD", "ADDMOD"}},
+		{1600, []string{"MULMOD"}},
+		{1500, []string{"CALL", "CALLCODE", "DELEGATECALL", "STATICCALL"}},
+	}
+	rates.Transaction.Total, rates.EntryByte.Total = 8400, 1
+	rates.SlotAccess, rates.KeccakBlock = 7, 15
+	rates.SlotChange.Total, rates.Log.Total = 400, 120
+	rates.Query, rates.QueryItem, rates.QuerySlot = 140, 45, 11
+	rates.PrecompilePercent = maps.Clone(rates.PrecompilePercent)
+	maps.Copy(rates.PrecompilePercent, map[common.Address]int64{
+		{19: 0x07}: 140, // BN254_MUL
+		{19: 0x10}: 170, // BLS12_MAP_FP_TO_G1
+		{19: 0x11}: 160, // BLS12_MAP_FP2_TO_G2
+	})
+	return &rates
+}
+
+// listNumbered returns the names of a family of opcodes, such as DUP1 to DUP16.
+func listNumbered(prefix string, first, last int) (names []string) {
+	for number := first; number <= last; number++ {
+		names = append(names, prefix+strconv.Itoa(number))
+	}
+	return names
 }

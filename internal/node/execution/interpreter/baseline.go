@@ -82,6 +82,15 @@ func (f *frame) runSimpleInstructions() (vm.OpCode, error) {
 			}
 			programCounter, height = programCounter+2, height+1
 			continue
+		case casePush: // Masking the word that ends with the operand needs no branch on its length.
+			byteCount := uint(opcode - vm.PUSH0)
+			if end := programCounter + byteCount; end >= wordBytes && end <= uint(len(code)) {
+				top := f.getWord(height)
+				loadWord(top, (*[wordBytes]byte)(code[end-wordBytes:]))
+				top.And(top, &immediateMasks[byteCount])
+				programCounter, height = end, height+1
+				continue
+			}
 		case caseProgramCounter:
 			setUint(f.getWord(height), uint64(programCounter-1))
 			height++

@@ -48,6 +48,14 @@ func (p *program) isJumpTarget(offset *uint256.Int) bool {
 	return offset.IsUint64() && offset[0]/64 < uint64(len(p.jumpTargets)) && p.jumpTargets[offset[0]/64]>>(offset[0]%64)&1 != 0
 }
 
+// immediateMasks has the low 8*i bits set in element i.
+var immediateMasks = func() (masks [wordBytes + 1]uint256.Int) {
+	for byteCount := range masks {
+		masks[byteCount].Not(masks[byteCount].Lsh(new(uint256.Int).SetAllOne(), 8*uint(byteCount)))
+	}
+	return masks
+}()
+
 // loadImmediate reads the operand at offset of a PUSH instruction, and returns its length. It stores zero if the
 // end of the code truncates the operand, because no instruction can then follow.
 func (p *program) loadImmediate(word *uint256.Int, opcode vm.OpCode, offset uint) (byteCount uint) {

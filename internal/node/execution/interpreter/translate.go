@@ -196,9 +196,12 @@ func (t *translator) emitCheckpoint(emitted operation, firstOperandIndex int, wo
 func (t *translator) emitGeneral(opcode vm.OpCode) {
 	shape, emitted, result := &shapes[opcode], operation{kind: kindGeneral, opcode: opcode}, discardedWord
 	firstOperandIndex := len(t.draft.operands)
-	if shape.class == classSlotLoad {
+	switch {
+	case shape.class == classSlotLoad:
 		emitted.kind, emitted.first = kindSlotLoad, t.popOperand()
-	} else {
+	case shape.class == classGas && t.prices[opcode].Surcharge == 0:
+		emitted.kind = kindGas
+	default:
 		t.topIndex -= int(shape.minHeight)
 		t.draft.operands = append(t.draft.operands, t.stack[t.topIndex:][:shape.minHeight]...)
 	}

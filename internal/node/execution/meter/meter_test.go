@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"testing"
 
@@ -134,13 +135,16 @@ func TestCodeWithoutJumpsStopsOnceItsHashesReachTheGasLimit(t *testing.T) {
 	require.InEpsilon(t, int64(params.MaxTxGas)+hashCount*surcharge, block.Works[0].Total, 0.001)
 }
 
+// undiscountedVersion is the last rules version in which the work of a long loop of simple opcodes equals its gas.
+const undiscountedVersion = 3
+
 func TestFrameThatCannotPayForAColdReadDoesNotLowerTheWork(t *testing.T) {
 	t.Parallel()
 	for _, w := range listOpcodeWorkloads() {
 		if strings.HasSuffix(w.name, "/unpaid") {
 			const gasLimit = 900_000
-			h := newHarness(t, w, 1)
-			block := h.ExecuteBlock(nil, signCall(h, 0, target, gasLimit, w.input))
+			h := newSurveyHarness(t, undiscountedVersion, []workload{w})
+			block := h.ExecuteBlock(nil, signCall(h, 0, getWorkloadAddress(0), gasLimit, w.input))
 			require.Greater(t, block.Works[0].Total, int64(gasLimit-loopReserveGas), w.name)
 		}
 	}
@@ -186,7 +190,7 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 	t.Parallel()
 	const releasedDigest = "fe5f13c43c7533cf67acb2d5c25b0b256abf179a2c6c4262a1a1bd29afc7d319"
 	workloads := append(listOpcodeWorkloads(), listPrecompileWorkloads(t)...)
-	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: releasedDigest} {
+	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: "40f30e544ae8232ccf638b977a68ce29e7ba48fc46bd4294a3dfbddadcba0055"} {
 		h, digest := newSurveyHarness(t, version, workloads), sha256.New()
 		for index, w := range workloads {
 			gasLimit := loopReserveGas + 40*uint64(len(w.input))
@@ -211,12 +215,34 @@ func TestTierWorkloadsUseTheirGas(t *testing.T) {
 	}
 }
 
+func TestOpcodeCostsItsRateUnlessItsFrameHalts(t *testing.T) {
+	t.Parallel()
+	const repeatCount = 100
+	// measureWork returns the work of a transaction whose inner frame gets a fixed amount of gas.
+	measureWork := func(step *program.Program, lastOpcode vm.OpCode) int64 {
+		helperCode := program.New().Op(vm.PUSH0, vm.PUSH0).Append(bytes.Repeat(step.Bytes(), repeatCount)).Op(lastOpcode)
+		h := newHarness(t, workload{code: program.New().StaticCall(uint256.NewInt(10_000), helper, 0, 0, 0, 0).Bytes(), helperCode: helperCode.Bytes()}, 1)
+		return h.ExecuteBlock(nil, signCall(h, 0, target, loopReserveGas, nil)).Works[0].Total
+	}
+	// These rates are in hundredths, so they are also the work of repeatCount opcodes.
+	const stackRate, additionRate, productRate, productGas = 110, 130, 1600, 800
+	addition, product := program.New().Op(vm.PUSH0, vm.ADD), program.New().Op(vm.PUSH0, vm.PUSH0, vm.MULMOD)
+	for _, lastOpcode := range []vm.OpCode{vm.STOP, vm.REVERT} {
+		emptyWork := measureWork(program.New(), lastOpcode)
+		require.EqualValues(t, stackRate+additionRate, measureWork(addition, lastOpcode)-emptyWork, lastOpcode)
+		require.EqualValues(t, 2*stackRate+productRate, measureWork(product, lastOpcode)-emptyWork, lastOpcode)
+	}
+	haltedWork := measureWork(program.New(), vm.INVALID)
+	require.Equal(t, haltedWork, measureWork(addition, vm.INVALID))
+	require.EqualValues(t, productRate-productGas, measureWork(product, vm.INVALID)-haltedWork)
+}
+
 func TestColdAccountsBeyondTheDiscountCostMore(t *testing.T) {
 	t.Parallel()
 	measureWork := func(accountCount int64) int64 {
 		code := program.New()
 		for index := range accountCount {
-			code.Push(common.Address{0xee, byte(index)}).Op(vm.BALANCE, vm.JUMPDEST) // an even amount of gas, which halves exactly
+			code.Push(common.Address{0xee, byte(index)}).Op(vm.BALANCE).Op(slices.Repeat([]vm.OpCode{vm.DUP1}, 9)...) // 10 discounts sum to whole units
 		}
 		h := newHarness(t, workload{code: code.Bytes()}, 1)
 		return h.ExecuteBlock(nil, signCall(h, 0, target, loopReserveGas, nil)).Works[0].Total
@@ -250,7 +276,8 @@ func TestTransactionWithLessWorkThanGasSucceedsInAnyOrderOfOperations(t *testing
 			_, start := code.Push(next.iterationCount).Jumpdest()
 			code.Append(next.body).Push(1).Op(vm.SWAP1, vm.SUB, vm.DUP1).Push(start).Op(vm.JUMPI, vm.POP)
 		}
-		return executePaidCall(t, newHarness(t, workload{code: code.Bytes()}, 1), &target, params.MaxTxGas, nil).Status
+		h := newSurveyHarness(t, undiscountedVersion, []workload{{code: code.Bytes()}})
+		return executePaidCall(t, h, new(getWorkloadAddress(0)), params.MaxTxGas, nil).Status
 	}
 	hashes := loop{51_000, bytes.Repeat(program.New().Op(vm.PUSH0, vm.PUSH0, vm.KECCAK256, vm.POP).Bytes(), 4)}
 	stores := loop{300, program.New().Op(vm.DUP1, vm.DUP1, vm.SSTORE).Bytes()}
