@@ -142,10 +142,11 @@ func parseUint[T ~uint8 | ~uint32 | ~uint64](encoding []byte) (T, bool) {
 	return value, abiword.FromUint(value) == word
 }
 
-// newDynamicResult allocates the encoding of a sole dynamic value, and returns it with its zeroed content.
-func newDynamicResult(elementCount, elementBytes int) (encoding, content []byte) {
+// buildDynamicResult overwrites buffer with the encoding of a sole dynamic value, and returns it with its zeroed content.
+func buildDynamicResult(buffer *[]byte, elementCount, elementBytes int) (encoding, content []byte) {
 	contentWords := (elementCount*elementBytes + abiword.Size - 1) / abiword.Size
-	encoding = make([]byte, (2+contentWords)*abiword.Size)
+	encoding = append((*buffer)[:0], make([]byte, (2+contentWords)*abiword.Size)...)
+	*buffer = encoding
 	putWord(encoding, 0, abiword.FromUint[uint8](abiword.Size))
 	putWord(encoding, 1, abiword.FromUint(uint64(elementCount)))
 	return encoding, encoding[2*abiword.Size:]
@@ -169,7 +170,7 @@ func (r revertReason) Error() string { return string(r) }
 
 // encodeABI returns r as Solidity's Error(string).
 func (r revertReason) encodeABI() []byte {
-	encoding, content := newDynamicResult(len(r), 1)
+	encoding, content := buildDynamicResult(new([]byte), len(r), 1)
 	copy(content, r)
 	return slices.Concat(errorSelector[:], encoding)
 }

@@ -59,7 +59,7 @@ func (c *Contract) getOutputBatch(outpoints []byte) ([]byte, error) {
 	if err := c.view.GetOutputs(c.outpoints, outputs); err != nil {
 		return nil, err
 	}
-	return encodePackedOutputs(outputs), nil
+	return c.encodePackedOutputs(outputs), nil
 }
 
 func (c *Contract) getOutputByIDBatch(ids []byte) ([]byte, error) {
@@ -67,7 +67,7 @@ func (c *Contract) getOutputByIDBatch(ids []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return encodePackedOutputs(outputs), nil
+	return c.encodePackedOutputs(outputs), nil
 }
 
 func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
@@ -75,7 +75,7 @@ func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoding, bitmap := newDynamicResult((len(outputs)+bitsPerWord-1)/bitsPerWord, abiword.Size)
+	encoding, bitmap := buildDynamicResult(&c.result, (len(outputs)+bitsPerWord-1)/bitsPerWord, abiword.Size)
 	for index := range outputs {
 		if outputs[index].Status == bitcoin.StatusUnspent {
 			word, bit := bitmap[index/bitsPerWord*abiword.Size:], index%bitsPerWord
@@ -87,7 +87,7 @@ func (c *Contract) isUnspentBatch(ids []byte) ([]byte, error) {
 
 func (c *Contract) getConfirmationsBatch(txids []byte) ([]byte, error) {
 	count := len(txids) / abiword.Size
-	encoding, words := newDynamicResult(count, abiword.Size)
+	encoding, words := buildDynamicResult(&c.result, count, abiword.Size)
 	hashes, confirmations := make([]chainhash.Hash, count), make([]uint32, count)
 	for index := range hashes {
 		hashes[index] = bitcoin.FromDisplayOrder([32]byte(txids[index*abiword.Size:]))
@@ -148,8 +148,8 @@ func (c *Contract) encodeOutput(output *bitcoin.Output) []byte {
 	)
 }
 
-func encodePackedOutputs(outputs []bitcoin.Output) []byte {
-	encoding, packed := newDynamicResult(2*len(outputs), abiword.Size)
+func (c *Contract) encodePackedOutputs(outputs []bitcoin.Output) []byte {
+	encoding, packed := buildDynamicResult(&c.result, 2*len(outputs), abiword.Size)
 	for index := range outputs {
 		putPackedOutput(packed, index, &outputs[index])
 	}

@@ -55,7 +55,7 @@ type Contract struct {
 
 	// Scratch buffers, reused between calls.
 	digestPrefix [9]byte
-	staticResult []byte
+	result       []byte
 	storedIDs    []common.Hash
 	ids          []bitcoin.OutputID
 	outpoints    []wire.OutPoint
@@ -125,8 +125,8 @@ func (c *Contract) AnswerQuery(query *Query, hasValue bool) ([]byte, error) {
 
 // encodeTuple is abiword.Join with the result in a buffer of c.
 func (c *Contract) encodeTuple(words ...[abiword.Size]byte) []byte {
-	c.staticResult = abiword.AppendWords(c.staticResult[:0], words...)
-	return c.staticResult
+	c.result = abiword.AppendWords(c.result[:0], words...)
+	return c.result
 }
 
 // updateDigest appends one query to the digest. Lengths are 4 bytes big-endian:

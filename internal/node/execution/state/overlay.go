@@ -36,6 +36,8 @@ type Overlay struct {
 	// lastWarmIndex is the entry of the address that was most recently looked up in the access list.
 	lastWarmIndex   int
 	hasSelfDestruct bool
+	// hasSlotChange is false while every slot in words has the value of reader.
+	hasSlotChange bool
 	// isStorageReplaced marks the accounts whose stored slots OverrideAccount hides.
 	isStorageReplaced map[common.Address]bool
 }
@@ -76,7 +78,7 @@ func (o *Overlay) Reset() {
 		clear(o.codeByHash)
 	}
 	o.journal, o.revisions, o.slotRanges, o.monitor = o.journal[:0], o.revisions[:0], o.slotRanges[:0], nil
-	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.isStorageReplaced = nil, 0, nil, false, nil
+	o.logs, o.refund, o.precompiles, o.hasSelfDestruct, o.hasSlotChange, o.isStorageReplaced = nil, 0, nil, false, false, nil
 }
 
 // hasKeyAt reports whether an entry exists at index, and has the given key.

@@ -39,7 +39,7 @@ func (o *Overlay) OverrideAccount(address common.Address, override AccountOverri
 	for _, valueBySlot := range []map[common.Hash]common.Hash{override.Storage, override.StorageChanges} {
 		for slot, value := range valueBySlot {
 			word := o.loadWord(kindStorage, &address, &slot)
-			word.original, word.current = value, value
+			word.original, word.current, o.hasSlotChange = value, value, true
 		}
 	}
 }

@@ -26,9 +26,11 @@ func (o *Overlay) ReadSlots(address common.Address, firstSlot common.Hash, value
 	} else if err := o.reader.readWords(keys, values); err != nil {
 		o.readErr = cmp.Or(o.readErr, err)
 	}
-	for index := range keys {
-		if word := o.words.findValue(&keys[index]); word != nil {
-			values[index] = word.current
+	if o.hasSlotChange {
+		for index := range keys {
+			if word := o.words.findValue(&keys[index]); word != nil {
+				values[index] = word.current
+			}
 		}
 	}
 	o.slotRanges = append(o.slotRanges, keyRange{keys[0], uint32(len(keys))})
