@@ -3,20 +3,14 @@ package lend
 import (
 	"context"
 	"crypto/ecdsa"
-	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 
-	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
 )
@@ -30,9 +24,13 @@ const MaxAuditAccounts = 64
 // Each operation returns the verified receipt of a successful transaction. If the contract refuses
 // it, the error wraps a *RevertError, and normally no transaction was sent. An operation retries a
 // submission until ctx ends, so ctx should have a deadline.
+//
+// An operation that must wait for the timelock is only scheduled by its first call: see FindScheduledOperation.
 type Client struct {
 	*Reader
-	sender *sender
+	// Proposal is normally nil. Otherwise operations append their calls to it, and return no receipt.
+	Proposal *Proposal
+	sender   *sender
 }
 
 // NewClient returns a Client that signs with key.
@@ -47,26 +45,7 @@ func (c *Client) Address() common.Address {
 
 // ClaimDeposit credits outpoint, which pays the deposit address of account for keyVersion.
 func (c *Client) ClaimDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendClaim(ctx, outpoint, packClaimDeposit(account, keyVersion, outpoint))
-}
-
-// ClaimWithoutSearch is ClaimDeposit, except that it returns SearchRequired. The caller then uses AdvanceSearch.
-func (c *Client) ClaimWithoutSearch(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
-	return c.sendToLend(ctx, packClaimDeposit(account, keyVersion, outpoint))
-}
-
-func packClaimDeposit(account common.Address, keyVersion uint8, outpoint wire.OutPoint) []byte {
-	return lendBinding.PackClaimDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
-}
-
-// CheckClaimsResumed returns the EnforcedPause or StalePin with which the node would refuse every claim. It sends no transaction.
-func (c *Client) CheckClaimsResumed(ctx context.Context) error {
-	// Both checks precede the lookup of the output.
-	_, err := c.node.CallContract(ctx, ethereum.CallMsg{To: &c.Deployment.Lend, Data: lendBinding.PackClaimDeposit(c.Address(), 0, common.Hash{}, 0)}, nil)
-	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePin") {
-		return err
-	}
-	return nil
+	return c.sendToLend(ctx, lendBinding.PackClaimDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index))
 }
 
 // ReinstateDeposit returns an evicted deposit to its position.
@@ -119,7 +98,7 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 // ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
 // small for a claim. The contract refuses a larger one as an UnknownDeposit.
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
-	receipt, err := c.sendClaim(ctx, outpoint, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
+	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
 		return nil, fmt.Errorf("%w, and a contract below version %d cannot release an output below min-deposit: for that, run `pinchain lend upgrade`", newRevertError("UnknownDeposit", nil), replaceParametersVersion)
 	}
@@ -136,44 +115,14 @@ func (c *Client) Liquidate(ctx context.Context, id bitcoin.OutputID, maxRepaymen
 	return c.sendWithAllowance(ctx, maxRepayment, lendBinding.PackLiquidate(id, maxRepayment, payeeScript))
 }
 
-// GetPaymentVersion returns the values that determine the txid of payment, which has an input and an output.
-func GetPaymentVersion(payment *wire.MsgTx) contracts.PaymentVersion {
-	version := contracts.PaymentVersion{OutputId: bitcoin.NewOutputID(payment.TxIn[0].PreviousOutPoint), FirstOutputValue: uint64(payment.TxOut[0].Value)}
-	if len(payment.TxOut) > 1 {
-		version.SecondOutputValue = uint64(payment.TxOut[1].Value)
-	}
-	return version
-}
-
-// RegisterPayments tells the contract the txids of payments of releases and seizures, so that it credits only one version
-// of each. It returns false and no error if a verified receipt shows a contract below PaymentRegistrationVersion.
-func (c *Client) RegisterPayments(ctx context.Context, versions ...contracts.PaymentVersion) (isRegistered bool, _ error) {
-	_, err := c.sendToLend(ctx, lendBinding.PackRegisterPayments(versions))
-	if IsRevert(err, "") {
-		if canRegister, probeErr := c.canRegisterPayments(ctx); !canRegister && probeErr == nil {
-			return false, nil
-		}
-	}
-	return err == nil, err
-}
-
-// canRegisterPayments reports whether a verified receipt shows the code of PaymentRegistrationVersion or later.
-func (c *Client) canRegisterPayments(ctx context.Context) (bool, error) {
-	// An empty list writes nothing, so this static call fails only if the function is missing.
-	_, _, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackRegisterPayments(nil))
-	if IsVerifiedRevert(err, "") {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// RefreshPayout records the external block that contains a payout's output after a reorg.
+// RefreshPayout records that a payout is paid or stolen. For one from before contract version 4, it records the
+// external block that contains its output.
 func (c *Client) RefreshPayout(ctx context.Context, id bitcoin.OutputID) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRefreshPayout(id))
 }
 
-// ProvePayout is RefreshPayout for an output that has left the spent window. The transaction at
-// transactionIndex of block, which the pinned chain has at height, created it.
+// ProvePayout is RefreshPayout after the spent window. The transaction at transactionIndex of block, which the pinned
+// chain has at height, is the payment, or created the output of a payout from before contract version 4.
 func (c *Client) ProvePayout(ctx context.Context, id bitcoin.OutputID, height bitcoin.Height, block *btcutil.Block, transactionIndex uint32) (*types.Receipt, error) {
 	var branch [][32]byte
 	for _, sibling := range merkle.BuildBranch(block.Transactions(), transactionIndex) {
@@ -192,142 +141,16 @@ func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amoun
 	return c.sendToToken(ctx, tokenBinding.PackMint(recipient, amount))
 }
 
-// SetPrice needs RolePriceFeed. Version 1 bounds no change, so for it c applies the default bound to the last price.
-func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	versions, err := pollNodes(ctx, c.node, func(ctx context.Context, node Node) (uint8, error) {
-		return NewReader(node, Deployment{Lend: c.Deployment.Lend}).GetVersion(ctx)
-	})
-	if err == nil && slices.Min(versions) < accountListVersion {
-		err = c.checkPriceChange(ctx, price)
-	}
-	if IsRevert(err, "PriceChangeTooLarge") {
-		// Only a later version can prove itself, because version 1 lacks the view.
-		if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= accountListVersion {
-			err = nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
-}
-
-func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
-	last, err := c.NewVerifiedReader().GetPrice(ctx)
-	isTooLow := func(lower, higher *big.Int) bool {
-		return higher.Sign() > 0 && new(big.Rat).SetFrac(lower, higher).Cmp(big.NewRat(10_000-DefaultMaxPriceChangeBps, 10_000)) < 0
-	}
-	if err == nil && (isTooLow(price, last.Price) || isTooLow(last.Price, price)) {
-		return newRevertError("PriceChangeTooLarge", argumentsByName{"price": price, "referencePrice": last.Price})
-	}
-	return err
-}
-
-// ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, or RolePriceFeed for version 1.
-func (c *Client) ForcePrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
-	receipt, err := c.sendToLend(ctx, lendBinding.PackForcePrice(price))
-	if IsRevert(err, "") {
-		return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
+	receipt, err := c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: input})
+	if IsRevert(err, "OperationNotScheduled") {
+		return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackScheduleOperation(input)})
 	}
 	return receipt, err
 }
 
-// SetMaxPriceChange needs RoleAdmin.
-func (c *Client) SetMaxPriceChange(ctx context.Context, maxChangeBps uint16) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackSetMaxPriceChange(maxChangeBps))
-}
-
-// FundPool needs RoleTreasurer.
-func (c *Client) FundPool(ctx context.Context, amount *big.Int) (*types.Receipt, error) {
-	return c.sendWithAllowance(ctx, amount, lendBinding.PackFundPool(amount))
-}
-
-// WithdrawPool needs RoleTreasurer.
-func (c *Client) WithdrawPool(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackWithdrawPool(recipient, amount))
-}
-
-// Pause needs RolePauser.
-func (c *Client) Pause(ctx context.Context) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackPause())
-}
-
-// Unpause needs RolePauser.
-func (c *Client) Unpause(ctx context.Context) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackUnpause())
-}
-
-// SetParameters needs RoleAdmin.
-func (c *Client) SetParameters(ctx context.Context, parameters contracts.RiskParameters) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackSetParameters(parameters))
-}
-
-// UpdateParameters applies edit to the parameters, which it reads from a verified receipt. It needs RoleAdmin.
-// The contract refuses the result if they have changed since. Below version 3 it cannot, so the error
-// then tells that the change of another admin was undone.
-func (c *Client) UpdateParameters(ctx context.Context, edit func(*contracts.RiskParameters) error) (*types.Receipt, error) {
-	encoding, readReceipt, err := c.sender.recordCall(ctx, c.Deployment.Lend, lendBinding.PackGetParameters())
-	if err != nil {
-		return nil, err
-	}
-	parameters, err := lendBinding.UnpackGetParameters(encoding)
-	if err = errors.Join(err, edit(&parameters)); err != nil {
-		return nil, err
-	}
-	receipt, err := c.sendToLend(ctx, lendBinding.PackReplaceParameters(crypto.Keccak256Hash(encoding), parameters))
-	if !IsRevert(err, "") {
-		return receipt, err
-	}
-	if version, readErr := c.NewVerifiedReader().GetVersion(ctx); readErr == nil && version >= replaceParametersVersion {
-		return nil, err
-	}
-	if receipt, err = c.SetParameters(ctx, parameters); err != nil {
-		return nil, err
-	}
-	var conflict error
-	err = c.visitLogs(ctx, readReceipt.BlockNumber.Uint64(), receipt.BlockNumber.Uint64(), func(log *types.Log) {
-		if log.TxHash != receipt.TxHash {
-			conflict = fmt.Errorf("transaction %s changed the parameters at the same time", log.TxHash)
-		}
-	}, contracts.DolmenLendParametersUpdatedEventName)
-	if err = errors.Join(conflict, err); err != nil {
-		return nil, fmt.Errorf("transaction %s is final, but may have undone another change (see `lend status`): %w", receipt.TxHash, err)
-	}
-	return receipt, nil
-}
-
-// AddCustodianKey needs RoleAdmin. The caller appends key to the CustodianKeys of its Deployment.
-func (c *Client) AddCustodianKey(ctx context.Context, key *btcec.PublicKey) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackAddCustodianKey(key.SerializeCompressed()))
-}
-
-// SetKeyRetired stops or resumes the crediting of the addresses of keyVersion. It needs RoleAdmin.
-func (c *Client) SetKeyRetired(ctx context.Context, keyVersion uint8, isRetired bool) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackSetKeyRetired(keyVersion, isRetired))
-}
-
-// MigrateDeposit orders the move of a deposit to the newest custodian key, for an external fee in
-// satoshis. It needs RoleAdmin.
-func (c *Client) MigrateDeposit(ctx context.Context, id bitcoin.OutputID, fee uint64) (*types.Receipt, error) {
-	return c.sendToCurrentVersion(ctx, lendBinding.PackMigrateDeposit(id, new(big.Int).SetUint64(fee)))
-}
-
-// GrantRole needs RoleAdmin.
-func (c *Client) GrantRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
-}
-
-// RevokeRole needs RoleAdmin.
-func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
-	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))
-}
-
-func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
-	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Lend, Data: input})
-}
-
 func (c *Client) sendToToken(ctx context.Context, input []byte) (*types.Receipt, error) {
-	return c.sender.sendCall(ctx, Call{To: &c.Deployment.Token, Data: input})
+	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Token, Data: input})
 }
 
 // sendWithAllowance approves maxAmount only if the allowance is what stops the operation, so an

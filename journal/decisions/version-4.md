@@ -17,16 +17,15 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | One definition of a full block, one of its duration, and an allowance for invalid entries | The same |
 | Two lists in a payload: by tip, and by sender in turn | The same |
 | The block that carries a seed records the leaders whose terms ended early | The same |
-| Work is priced for each opcode, with higher limits on bytes and gas | [CPU roofline](../measurements/cpu-roofline.md) |
+| Work is priced for each opcode, with higher limits on bytes and gas | [Opcode prices](opcode-prices.md) |
 | `getBalance`, `listOutputs` and `getSpender` | To be measured against an index of registered scripts |
 
 | Contract version 4 | Design |
 |---|---|
 | One txid for each payout, with the states `PAID`, `STOLEN` and `UNPROVEN` | [Custody](transaction-path-review.md#custody) |
 | Deposits under k of n signer keys, or m of r cold keys | The same |
-| A timelock on every gain of power | The same |
-| The median price of several feeders; batches of claims and liquidations | |
-| An ERC-4626 vault, a debt ceiling, write-offs and totals | |
+| A timelock on every gain of power | [Contract version 4](lend-version-4.md) |
+| The median price of several feeders; batches of claims and liquidations | The same |
 
 Messages between nodes have no version. They may change, because the upgrade is a restart of all validators together.
 

@@ -55,7 +55,7 @@ func newNetwork(t testing.TB) *network {
 		n.ExecuteCalls(operatorIndex, call.To, call.Data)
 	}
 	n.deploymentHeight = n.getHeight()
-	n.scheme = lend.DepositScheme{ChainID: n.Network.ChainID, Contract: deployment.Lend, CustodianKey: custodianKey}
+	n.scheme = lend.DepositScheme{ChainID: n.Network.ChainID, Contract: deployment.Lend, Keys: lend.NewSingleKeySet(custodianKey)}
 	n.book = &record.LoanBook{
 		Lend: deployment.Lend, Token: deployment.Token, Probe: crypto.CreateAddress(operator, uint64(len(calls))), Operator: operator,
 		CustodianKey: custodianKey.SerializeCompressed(), Parameters: parameters.Risk, Price: parameters.Price, PoolBalance: parameters.PoolAmount,
@@ -70,6 +70,11 @@ func (n *network) getHeight() uint64 { return uint64(n.Chain.Head().Load().Heigh
 func (n *network) callLend(senderIndex int, inputs ...[]byte) uint64 {
 	n.ExecuteCalls(senderIndex, &n.book.Lend, inputs...)
 	return n.getHeight()
+}
+
+// recordView executes a view of target in a transaction, as a verified read does.
+func (n *network) recordView(target common.Address, input []byte) {
+	n.ExecuteCalls(1, nil, append(common.FromHex(contracts.CallRecorderMetaData.Bin), contracts.NewCallRecorder().PackConstructor(target, input)...))
 }
 
 func (n *network) setPrice(price *big.Int) {

@@ -19,7 +19,7 @@ import (
 func (n *lenderNetwork) deployReleasedContract() {
 	scheme, err := n.lending.Deployment.GetDepositScheme(0)
 	require.NoError(n.t, err)
-	parameters := lend.DefaultParameters(scheme.CustodianKey)
+	parameters := lend.DefaultParameters(scheme.Keys.Signers.Keys[0])
 	parameters.Risk.MaxPinAge = 3600
 	deployment, err := lendtest.DeployReleased(n.t.Context(), n.validator, n.lending.Keys[layout.OperatorAccount], parameters)
 	require.NoError(n.t, err)
@@ -39,7 +39,7 @@ func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
 	n.runSimulator(append([]string{"reorg", fmt.Sprint(tipHeight - height + 1)}, flags...)...)
 }
 
-func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrunedNode(t *testing.T) {
+func TestCustodianWithItsKeyAndATrustedBlockPaysAPayoutOfTheReleasedContractThroughAPrunedNode(t *testing.T) {
 	n := startLenderNetworkWithLimits(t, protocol.BlockLimits{BlockIntervalMilliseconds: 20}, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })
 	n.deployReleasedContract()
 	released, held := n.creditDeposit(), n.creditDeposit()
@@ -62,14 +62,15 @@ func TestCustodianWithItsKeyAndATrustedBlockPaysTheReleasedContractThroughAPrune
 	custodian.Kill()
 	head := n.waitForLaggedPin(n.validator)
 	n.startCustodian("--trusted-block", fmt.Sprintf("%d:%s", head.CertifiedHeight, head.CertifiedHash))
-	n.mineUntilText("payout 0: paid", n.listPayouts)
 
 	require.Contains(t, n.runFailingLend("price", "5"), "PriceChangeTooLarge")
 	require.Contains(t, n.runFailingLend("migrate", held), lend.ErrUpgradeRequired.Error())
-	for _, verb := range []string{"positions", "upgrade"} {
-		require.Contains(t, n.runFailingLend(verb), lend.ErrAccountsPruned.Error())
-	}
-	n.runLend("upgrade", "--accounts", n.directory.RegisteredAccountsPath())
+	require.Contains(t, n.runFailingLend("positions"), lend.ErrAccountsPruned.Error())
+	require.Contains(t, n.runFailingLend("upgrade"), lend.ErrUnsettled.Error())
+	require.Contains(t, n.runFailingLend("upgrade", "--ignore-payout", released), lend.ErrAccountsPruned.Error())
+	n.runLend("upgrade", "--ignore-payout", released, "--accounts", n.directory.RegisteredAccountsPath())
+	n.runLend("reissue-payout", released)
+	n.mineUntilText("payout 0: paid", n.listPayouts)
 	require.Contains(t, n.runLend("positions"), "total collateral: 1 coin")
 	require.Contains(t, n.runLend("reconcile"), "held: 1, with 1 coin paid: 1, with 1 coin The loan book agrees")
 }

@@ -3,6 +3,7 @@ package custodian
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -17,8 +18,12 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
-const claimTimePerRound = 10 * time.Second
+const (
+	// claimTimePerRound bounds the time by which a backlog of claims delays the next payments.
+	claimTimePerRound = 10 * time.Second
+	// claimBatchLength claims fit one transaction even if each enters a full position.
+	claimBatchLength = 32
+)
 
 // owner identifies a deposit address.
 type owner struct {
@@ -37,10 +42,6 @@ type deposit struct {
 	Outpoint wire.OutPoint
 	Owner    owner
 	Height   bitcoin.Height
-	// Payment is the deposit's transaction while that may be an unregistered payment, and otherwise nil.
-	Payment *contracts.PaymentVersion
-	// IsRegistered is set once Payment is nil because its registration is complete.
-	IsRegistered bool
 
 	// refusingNodes holds the RPC URLs that reported a permanent refusal of the claim.
 	refusingNodes []string
@@ -97,7 +98,7 @@ func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.T
 		spentHeight := c.state.DepositOutputs[outpoint].SpentHeight
 		c.state.DepositOutputs[outpoint] = depositOutput{height, spentHeight}
 		if c.depositByOutpoint[outpoint] == nil {
-			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height, Payment: parsePayment(transaction.MsgTx())}
+			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height}
 			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
 		}
 	}
@@ -128,25 +129,59 @@ func (c *custodian) listDueDeposits(s session) []*deposit {
 	})
 }
 
-// claimDeposits tries the due deposits for claimTimePerRound, and returns the last failure.
+// claimDeposits tries the due deposits for claimTimePerRound, and returns the last failure. A refused item of a batch costs gas,
+// but a single claim's estimate does not. So a batch follows only a success, and its refused items are tried alone.
 func (c *custodian) claimDeposits(ctx context.Context, s session) (lastErr error) {
 	defer c.compactDeposits()
 	due, startTime := c.listDueDeposits(s), time.Now()
-	for _, d := range due {
-		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") {
+	batchEnd, hasSucceeded := 0, false
+	for index, d := range due {
+		if ctx.Err() != nil || time.Since(startTime) > claimTimePerRound || lend.IsRevert(lastErr, "EnforcedPause", "StalePin") ||
+			errors.Is(lastErr, lend.ErrContractOutdated) {
 			break
+		}
+		if hasSucceeded && index >= batchEnd && index+1 < len(due) {
+			batchEnd = min(index+claimBatchLength, len(due))
+			hasSucceeded = c.claimBatch(ctx, s, due[index:batchEnd])
+		}
+		if c.depositByOutpoint[d.Outpoint] != d {
+			continue
 		}
 		if d.attemptRounds == nil {
 			d.attemptRounds = make(map[string]int)
 		}
 		d.attemptRounds[s.url] = c.roundCount
-		if isDone, err := c.claimDeposit(ctx, s, d); err != nil {
+		var err error
+		if hasSucceeded, err = c.claimDeposit(ctx, s, d); err != nil {
 			lastErr = fmt.Errorf("claim %s: %w", d.Outpoint, err)
-		} else if isDone {
-			delete(c.depositByOutpoint, d.Outpoint)
 		}
 	}
 	return lastErr
+}
+
+// claimBatch reports whether it has claimed all of deposits.
+func (c *custodian) claimBatch(ctx context.Context, s session, deposits []*deposit) bool {
+	var claims []contracts.DepositClaim
+	for _, d := range deposits {
+		claims = append(claims, contracts.DepositClaim{Account: d.Owner.Account, KeyVersion: d.Owner.KeyVersion, Txid: bitcoin.ToDisplayOrder(d.Outpoint.Hash), Vout: d.Outpoint.Index})
+	}
+	receipt, err := s.lend.ClaimDeposits(ctx, claims)
+	if err != nil {
+		c.reportFailure(ctx, "claim a batch of deposits", err)
+		return false
+	}
+	refusals := s.lend.ListBatchRefusals(receipt)
+	for index, d := range deposits {
+		if refusals[index] == nil {
+			c.completeClaim(d, receipt.TxHash)
+		}
+	}
+	return len(refusals) == 0
+}
+
+func (c *custodian) completeClaim(d *deposit, transactionHash common.Hash) {
+	c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", transactionHash)
+	delete(c.depositByOutpoint, d.Outpoint)
 }
 
 // isPinOnAnotherBranch reports whether the scanned chain has another block at the height of the pin.
@@ -164,40 +199,32 @@ func (s session) isBlockPinned(ctx context.Context, height bitcoin.Height) bool 
 	return err == nil && pin.ReorgCount == s.pin.ReorgCount
 }
 
-func (s session) isBelowMinDeposit(ctx context.Context, outpoint wire.OutPoint) bool {
-	output, err := s.lend.GetOutput(ctx, outpoint)
-	if err != nil || output.Value == 0 { // An output that a reorg has removed has no value.
-		return false
+// checkContractVersion requires a verified receipt once. An older contract could credit two versions of one payment,
+// which only the custodian of its release prevents.
+func (c *custodian) checkContractVersion(ctx context.Context, s session) error {
+	if c.hasCurrentContract {
+		return nil
 	}
-	parameters, err := s.lend.GetParameters(ctx)
-	return err == nil && output.Value < parameters.MinDepositValue
+	if read := c.status.contract; read != nil && read.version < lend.ContractVersion {
+		return lend.CheckVersion(read.version) // That costs no gas.
+	}
+	if err := s.lend.NewVerifiedReader().CheckProgramVersion(ctx); err != nil {
+		return err
+	}
+	c.hasCurrentContract = true
+	return nil
 }
 
-// claimDeposit reports whether d needs no further attempt. A refusal is unverified, so it takes
-// that of every node.
-func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isDone bool, err error) {
-	if d.Payment != nil {
-		if s.pin.Height < uint32(d.Height+lend.MinConfirmations-1) || s.isPinOnAnotherBranch() {
-			return false, nil // Each attempt would cost transactions.
-		}
-		if err := s.lend.CheckClaimsResumed(ctx); err != nil {
-			return false, err
-		}
-		if err := c.registerBeforeClaim(ctx, s, d); err != nil {
-			return false, fmt.Errorf("register its payment: %w", err)
-		}
+// claimDeposit gives up on d only after the refusal of every node, because a refusal is unverified.
+func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (isClaimed bool, err error) {
+	if err := c.checkContractVersion(ctx, s); err != nil {
+		return false, err
 	}
-	receipt, err := s.lend.ClaimWithoutSearch(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
+	receipt, err := s.lend.ClaimDeposit(ctx, d.Owner.Account, d.Owner.KeyVersion, d.Outpoint)
 	switch {
 	case err == nil:
-		c.Logger.Info("claimed a deposit", "output", d.Outpoint, "account", d.Owner.Account, "transaction", receipt.TxHash)
+		c.completeClaim(d, receipt.TxHash)
 		return true, nil
-	case lend.IsRevert(err, "SearchRequired"):
-		// Only a payment can replace a credit, so any other small output is refused after its search too.
-		if d.Payment != nil || d.IsRegistered || !s.isBelowMinDeposit(ctx, d.Outpoint) {
-			_, err := s.lend.AdvanceSearch(ctx, bitcoin.NewOutputID(d.Outpoint)) // One step in a round delays no other deposit.
-			return false, err
-		}
 	case lend.IsRevert(err, "OutputNotFound") && s.isBlockPinned(ctx, d.Height):
 		// Its spend has left the spent window.
 	case lend.IsRevert(err, "OutputNotFound", "InsufficientConfirmations"):
@@ -205,10 +232,11 @@ func (c *custodian) claimDeposit(ctx context.Context, s session, d *deposit) (is
 	case !lend.IsRevert(err, "AlreadyCredited", "OutputSpent", "DepositTooSmall", "PositionFull", "KeyRetired", "ZeroAccount"):
 		return false, err
 	}
-	d.refusingNodes = append(d.refusingNodes, s.url)
-	isDone = len(d.refusingNodes) == len(c.RPCURLs)
-	if isDone && !lend.IsRevert(err, "AlreadyCredited") {
-		c.Logger.Info("left a deposit unclaimed", "output", d.Outpoint, "account", d.Owner.Account, "reason", err)
+	if d.refusingNodes = append(d.refusingNodes, s.url); len(d.refusingNodes) == len(c.RPCURLs) {
+		delete(c.depositByOutpoint, d.Outpoint)
+		if !lend.IsRevert(err, "AlreadyCredited") {
+			c.Logger.Info("left a deposit unclaimed", "output", d.Outpoint, "account", d.Owner.Account, "reason", err)
+		}
 	}
-	return isDone, nil
+	return false, nil
 }

@@ -46,7 +46,8 @@ func listWorkloads() []workload {
 	// Every transaction changes slot 0, so it depends on the one before.
 	conflict, none := program.New().Op(vm.PUSH0, vm.SLOAD).Push(1).Op(vm.ADD, vm.PUSH0, vm.SSTORE), program.New()
 	large := uint256.MustFromBig(math.MaxBig256)
-	multiplication := program.New().Push(new(uint256.Int).Div(large, uint256.NewInt(3))).Push(large).Op(vm.DUP1, vm.MULMOD, vm.POP)
+	// The operands depend on the loop counter, and the result is stored, so that the interpreter cannot fold the operation.
+	multiplication := program.New().Push(new(uint256.Int).Div(large, uint256.NewInt(3))).Op(vm.DUP2, vm.NOT, vm.DUP1, vm.MULMOD, vm.PUSH0, vm.MSTORE)
 	hashing := program.New().Push(32).Op(vm.PUSH0, vm.KECCAK256, vm.PUSH0, vm.MSTORE)
 	// The slot and the value are the hash of the block, the sender and the loop counter.
 	storing := program.New().Op(vm.DUP1, vm.CALLER, vm.XOR, vm.PREVRANDAO, vm.XOR, vm.PUSH0, vm.MSTORE).Push(32).Op(vm.PUSH0, vm.KECCAK256, vm.DUP1, vm.SSTORE)
