@@ -167,6 +167,14 @@ groups:
           summary: The p99 time from submission to receipt is {{ $value | humanizeDuration }}.
           runbook: docs/operations.md#slow-receipts
 
+      - alert: PinchainRefusingTransactions
+        expr: avg_over_time(pinchain_pool_refusing[5m]) > 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Blocks are full, and the node refuses some transactions {{ $value | humanizePercentage }} of the time.
+          runbook: docs/operations.md#refused-transactions
+
       # Under light load the fixed cost of each block dominates, so the work must be a tenth of the rates.
       - alert: PinchainSlowerThanNetwork
         expr: rate(pinchain_execution_seconds_total[5m]) / (rate(pinchain_executed_work_seconds_total[5m]) > 0.1) > 1

@@ -39,6 +39,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="PinchainSlowerThanNetwork",instance="slow"}', value: 1 }
 
+  - name: lasting refusals fire, but not those of a burst
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_pool_refusing{instance="overloaded"}', values: 1x15 }
+      - { series: 'pinchain_pool_refusing{instance="burst"}', values: 0x9 1 0x5 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="PinchainRefusingTransactions",instance="overloaded"}', value: 1 }
+
   - name: a network that has not activated its program's rules fires
     interval: 1m
     input_series:

@@ -131,6 +131,11 @@ func (v *validator) wireTransactionPath(e *epoch) error {
 			NextLeaders:      func(count int) []quorum.ValidatorIndex { return v.getEpoch().engine.NextLeaders(count) },
 			GetNetworkHeight: func() protocol.Height { return v.readiness.GetHeights().Network },
 		}, e.mesh, v.chain, v.transactions)
+		v.metrics.RegisterPool(v.path)
+	}
+	if version := e.network.GetRulesVersion(); version < protocol.MinWindowRulesVersion {
+		v.logger.Warn("the network's rules have no execution window, so an overload or a lying leader can delay receipts: activate a later version",
+			"rules_version", version, "min_rules_version", protocol.MinWindowRulesVersion)
 	}
 	e.mesh.OnConnect(v.path.ObserveConnection)
 	return nil

@@ -12,9 +12,8 @@ import (
 
 const (
 	// An executable submission ages only during full blocks. At maxQueueAge the transactions that would follow it are
-	// refused. Those of its own sender already are at maxHeavySenderAge, if a block interval of that sender's work waits.
-	maxQueueAge       = 2 * time.Second
-	maxHeavySenderAge = time.Second
+	// refused. Those of its own sender already are at half of it, if a block interval of that sender's work waits.
+	maxQueueAge = 2 * time.Second
 	// congestionMemory is the chain time for which a full block sustains refusals, and counts in the competing tip and the load.
 	congestionMemory = time.Second
 	// fullLoadRate is the number of transactions a second at which GetLoad is 1.
@@ -23,7 +22,7 @@ const (
 
 var (
 	errCongested       = fmt.Errorf("%w: transactions with at least this tip have waited for %s behind full blocks; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueAge)
-	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for over %s behind full blocks; retry later", ErrOverloaded, maxHeavySenderAge)
+	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for over %s behind full blocks; retry later", ErrOverloaded, maxQueueAge/2)
 )
 
 // payment is an executed transaction.
@@ -133,7 +132,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
 		round := getRound(p.estimator.getUsage(a.address) + cost + waitingCost)
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}
-	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxHeavySenderAge {
+	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxQueueAge/2 {
 		c.isHeavy[a.address] = isHeavy
 	}
 }

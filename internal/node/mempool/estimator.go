@@ -17,8 +17,6 @@ const (
 	maxCallClasses = 8192
 	// averageSampleCount is the time constant of the moving averages.
 	averageSampleCount = 16
-	// usageHalfLife is the chain time in which a sender's usage halves. It is forgotten below a tenth of turnCost.
-	usageHalfLife = time.Second
 )
 
 // callClass groups transactions that probably cause similar work. The magnitude of the gas limit keeps
@@ -150,9 +148,9 @@ func (e *estimator) getUsage(sender common.Address) time.Duration {
 	return 0
 }
 
-// decayUsages takes the duration of each block.
+// decayUsages takes the duration of each block. A usage halves in each congestionMemory, and is forgotten below a tenth of turnCost.
 func (e *estimator) decayUsages(duration time.Duration) {
-	if e.undecayedTime += duration; e.undecayedTime < usageHalfLife {
+	if e.undecayedTime += duration; e.undecayedTime < congestionMemory {
 		return
 	}
 	e.undecayedTime = 0

@@ -8,10 +8,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 )
 
-// gapTimeout ends the retries of blocked submissions after their sender's last progress. Until then, other
-// entry nodes may hold the missing nonces.
-const gapTimeout = 10 * time.Second
-
 // TakeAdmitted returns the submissions since its last call. The first one after it causes an Environment.RequestTick.
 func (p *Pool) TakeAdmitted() []*Entry {
 	p.mutex.Lock()
@@ -125,7 +121,8 @@ func (p *Pool) ListUnordered(minAge time.Duration) (unordered []*Entry) {
 			continue
 		}
 		entries := a.entries
-		if now.Sub(a.advancedAt) >= gapTimeout {
+		// For a while after the sender's last progress, other entry nodes may hold the missing nonces.
+		if now.Sub(a.advancedAt) >= 2*peerLifetime {
 			entries = entries[:a.findNonce(a.findBlockedNonce(head))]
 		}
 		for _, e := range entries {

@@ -11,9 +11,9 @@ import (
 const (
 	// maxLocalWeight bounds the submissions. A peer gets twice as much, because its execution may be ahead.
 	maxLocalWeight = 1 << 15
-	// maxSharedWeight bounds the entries of all peers together. At that limit the peer with the most weight loses entries,
+	// MaxSharedWeight bounds the entries of all peers together. At that limit the peer with the most weight loses entries,
 	// so a busy entry node may use the room that the others leave.
-	maxSharedWeight = 1 << 17
+	MaxSharedWeight = 1 << 17
 	// senderShareDivisor gives the share of a quota beyond which a sender's entries are evicted first, whatever their tips.
 	senderShareDivisor = 64
 )
@@ -26,7 +26,7 @@ func ComputeWeight(raw []byte) int { return len(raw)>>10 + 1 }
 // quota is the capacity to which one origin's entries are charged.
 type quota struct {
 	count, weight, limit int
-	// shared is the weight of all quotas that share maxSharedWeight with this one.
+	// shared is the weight of all quotas that share MaxSharedWeight with this one.
 	shared *int
 	// evictable is sorted by rank. It dates from the current head, and may hold entries that have left the quota.
 	evictable []rankedEntry
@@ -116,7 +116,7 @@ func (p *Pool) rankCandidate(candidate *Entry, sender SenderState, senderShare i
 func (p *Pool) reserveCapacity(charged *quota, candidate *Entry, sender SenderState) error {
 	weight := ComputeWeight(candidate.Raw)
 	var rank *evictionRank
-	for charged.weight+weight > charged.limit || *charged.shared+weight > maxSharedWeight {
+	for charged.weight+weight > charged.limit || *charged.shared+weight > MaxSharedWeight {
 		victim := charged
 		if charged.weight+weight <= charged.limit {
 			victim = slices.MaxFunc(p.peers, func(a, b *quota) int { return cmp.Compare(a.weight, b.weight) })

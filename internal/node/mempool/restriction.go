@@ -2,7 +2,6 @@ package mempool
 
 import (
 	"errors"
-	"time"
 
 	"github.com/ethereum/go-ethereum/core"
 
@@ -10,12 +9,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const (
-	// RestrictedSenderBytes cost about as much gas in logs as it costs to drain and fund a sender.
-	RestrictedSenderBytes = 4 << 10
-	// maxRestriction keeps a restriction well below submissionLifetime.
-	maxRestriction = 30 * time.Second
-)
+// RestrictedSenderBytes cost about as much gas in logs as it costs to drain and fund a sender.
+const RestrictedSenderBytes = 4 << 10
 
 // countChargedBytes counts the recovery of each authority as 1 KiB, so a restricted sender gets three.
 func countChargedBytes(byteCount, authorizationCount int) int {
@@ -30,7 +25,7 @@ func CountChargedBytes(transaction *execution.Transaction) int {
 // restriction bounds the stored bytes of entries that become invalid between their selection and their execution. Any
 // transaction can change the balance and nonce of a sender with EIP-7702 code, so no forecast covers such a sender.
 // Each maxTransactionBytes that blocks skip for a nonce or a balance limit these senders to RestrictedSenderBytes
-// for one second. That depends only on blocks, so the leader and the witnesses agree on it.
+// for one second, up to a quarter of submissionLifetime. That depends only on blocks, so the leader and the witnesses agree on it.
 type restriction struct {
 	until protocol.Timestamp
 	// unrestrictedHeight is that of the last block without a restriction.
@@ -55,7 +50,7 @@ func (r *restriction) addBlock(parent, block *execution.Block, capacity *protoco
 				byteCount += countChargedBytes(skipped.ByteCount, skipped.AuthorizationCount)
 			}
 		}
-		r.until = min(r.until+protocol.Timestamp(1000*byteCount/maxTransactionBytes), block.Payload.Timestamp+protocol.Timestamp(maxRestriction.Milliseconds()))
+		r.until = min(r.until+protocol.Timestamp(1000*byteCount/maxTransactionBytes), block.Payload.Timestamp+protocol.Timestamp(submissionLifetime.Milliseconds()/4))
 	}
 	if block.Payload.Timestamp < r.until {
 		r.restrictedHeights[block.Height()%protocol.Height(len(r.restrictedHeights))] = block.Height()

@@ -10,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// sweepInterval is the period at which entries expire and blocked senders are read again.
-const sweepInterval = time.Second
+// RetryInterval is the period at which entries expire, blocked senders are read again, and waiting submissions are forwarded again.
+const RetryInterval = time.Second
 
 // MaxSenderReads bounds the accounts whose state one step reads without being paid for it.
 const MaxSenderReads = 1024
@@ -35,7 +35,7 @@ func (p *Pool) Tick() error {
 func (p *Pool) takeStaleSenders() (senders []common.Address) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now := p.config.Now(); now.Sub(p.sweptAt) >= sweepInterval {
+	if now := p.config.Now(); now.Sub(p.sweptAt) >= RetryInterval {
 		p.sweptAt = now
 		p.sweepAccounts(now)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -149,13 +150,25 @@ func TestEachTermEndIsCountedOnce(t *testing.T) {
 	require.NotContains(t, scrapeMetrics(t, handler), `cause=""`)
 }
 
+type fakePool struct{}
+
+func (fakePool) GetStatus() mempool.Status {
+	return mempool.Status{SubmissionCount: 1, PeerTransactionCount: 2, IsRefusing: true}
+}
+
+func (fakePool) CountLateTransactions() uint64 { return 3 }
+
 func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	recorder := NewRecorder(time.Now)
+	recorder.RegisterPool(fakePool{})
 	recorder.NewResourceMonitor(newTestResources(slog.Default()))
 	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, "test"))
 	problems, err := promlint.New(strings.NewReader(text)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
+	for _, line := range []string{"pool_submissions 1", "pool_peer_transactions 2", "pool_refusing 1", "late_transactions_total 3"} {
+		require.Contains(t, text, "\npinchain_"+line+"\n")
+	}
 	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
 	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
 		content, err := os.ReadFile(path)

@@ -76,7 +76,7 @@ func TestNewLeaderProposesTheBestOfABacklogBeforeItHasValidatedTheRest(t *testin
 	entry.leaders = []quorum.ValidatorIndex{2}
 	leader.queueTransactions(mempool.KindForwarded, 1, entry.runFor(10 * time.Millisecond)[2]...)
 	leader.runJob()
-	require.Less(t, leader.path.GetStatus().PeerTransactionCount, 300)
+	require.Equal(t, mempool.MaxBatchWeight, leader.path.GetStatus().PeerTransactionCount)
 	require.Subset(t, leader.proposePayload(leader.tip.Height).Transactions, [][]byte{user, highest})
 }
 
@@ -145,7 +145,7 @@ func TestInvalidTransactionDropsOnlyTheQueueOfItsPeer(t *testing.T) {
 	node.forwardTransactions(2, honest...)
 	require.Len(t, node.invalidErrors, 1)
 	require.True(t, node.isPooled(honest[len(honest)-1]))
-	require.Less(t, node.path.GetStatus().PeerTransactionCount, 500)
+	require.Less(t, node.path.GetStatus().PeerTransactionCount, len(honest)+mempool.MaxBatchWeight)
 }
 
 func TestValidatorBecomesTheEntryNodeOfAFollowersTransaction(t *testing.T) {

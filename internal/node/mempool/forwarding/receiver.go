@@ -14,14 +14,9 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-const (
-	// A signature with a hint is the cheaper the longer its batch is. So the messages of all peers are merged into batches
-	// of up to batchWeight. A shorter batch follows its predecessor after maxMergeDelay times the network's load.
-	batchWeight   = 256
-	maxMergeDelay = 20 * time.Millisecond
-	// maxQueuedWeight bounds what waits for validation. At that limit, only a queue below mempool.MaxBatchWeight still grows.
-	maxQueuedWeight = 1 << 16
-)
+// A signature with a hint is the cheaper the longer its batch is. So the messages of all peers are merged into batches of up
+// to mempool.MaxBatchWeight. A shorter batch follows its predecessor after maxMergeDelay times the network's load.
+const maxMergeDelay = 20 * time.Millisecond
 
 var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender hint")
 
@@ -33,14 +28,14 @@ type item struct {
 	kind mempool.MessageKind
 }
 
-// queueClass has a bit for relayed transactions, and one for those that outbid the recent full blocks.
-type queueClass int
+// queueClass separates the transactions that share the validation equally.
+type queueClass struct {
+	kind mempool.MessageKind
+	// outbids means that the transactions claim a higher tip than the recent full blocks paid.
+	outbids bool
+}
 
-const (
-	relayedClass queueClass = 1 << iota
-	outbiddingClass
-	classCount
-)
+var queueClasses = [...]queueClass{{mempool.KindForwarded, false}, {mempool.KindForwarded, true}, {mempool.KindRelayed, false}, {mempool.KindRelayed, true}}
 
 // peerQueue has the unvalidated transactions of one peer and class, in the peer's order, which puts the best of a backlog first.
 type peerQueue struct {
@@ -49,7 +44,7 @@ type peerQueue struct {
 }
 
 type peer struct {
-	queues [classCount]peerQueue
+	queues [len(queueClasses)]peerQueue
 	// hasSentWrongHint makes the receiver ignore the hints, because a wrong one also spoils those of other peers in its batch.
 	hasSentWrongHint bool
 }
@@ -67,7 +62,7 @@ type Receiver struct {
 	// peers is indexed by validator.
 	peers []peer
 	// waiting has the non-empty queues of each class in the order of their turns.
-	waiting [classCount][]*peerQueue
+	waiting [len(queueClasses)][]*peerQueue
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
 	nextMergeAt                   time.Time
@@ -84,7 +79,7 @@ func NewReceiver(config mempool.Config, environment mempool.Environment, pool *m
 func (r *Receiver) EnterEpoch(network *protocol.Network) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), [classCount][]*peerQueue{}, 0
+	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), [len(queueClasses)][]*peerQueue{}, 0
 }
 
 // ReceiveBatch queues the result of mempool.SplitMessage for a validator's message of mempool.KindForwarded or
@@ -98,15 +93,10 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 	r.mutex.Lock()
 	wasIdle := r.queuedWeight == 0
 	for _, index := range missing {
-		var class queueClass
-		if kind == mempool.KindRelayed {
-			class |= relayedClass
-		}
-		if outbids(encodings[index]) {
-			class |= outbiddingClass
-		}
+		class := slices.Index(queueClasses[:], queueClass{kind, outbids(encodings[index])})
 		queue := &r.peers[from].queues[class]
-		if r.queuedWeight >= maxQueuedWeight && queue.weight >= mempool.MaxBatchWeight {
+		// At the limit on all queues, each can still hold one batch.
+		if r.queuedWeight >= mempool.MaxSharedWeight/2 && queue.weight >= mempool.MaxBatchWeight {
 			continue
 		}
 		if len(queue.items) == 0 {
@@ -135,8 +125,8 @@ func (r *Receiver) addWeight(queue *peerQueue, weight int) {
 func (r *Receiver) Tick() (deadline time.Time) {
 	now := r.config.Now()
 	r.mutex.Lock()
-	jobCount := max(r.queuedWeight/batchWeight-r.pendingJobCount, 0)
-	if r.queuedWeight > (r.pendingJobCount+jobCount)*batchWeight {
+	jobCount := max(r.queuedWeight/mempool.MaxBatchWeight-r.pendingJobCount, 0)
+	if r.queuedWeight > (r.pendingJobCount+jobCount)*mempool.MaxBatchWeight {
 		if now.Before(r.nextMergeAt) {
 			deadline = r.nextMergeAt
 		} else {
@@ -158,13 +148,14 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	defer r.mutex.Unlock()
 	r.pendingJobCount--
 	r.nextMergeAt = r.config.Now().Add(mergeDelay)
-	// The next item has the kind with less weight, and within that the class with less.
-	var classWeights [classCount]int
-	sumKind := func(class queueClass) int { return classWeights[class] + classWeights[class^outbiddingClass] }
-	for r.queuedWeight > 0 && sumKind(0)+sumKind(relayedClass) < batchWeight {
-		class := classCount
-		for other := range classCount {
-			if len(r.waiting[other]) > 0 && (class == classCount || cmp.Or(sumKind(other)-sumKind(class), classWeights[other]-classWeights[class]) < 0) {
+	// The next item has the kind with less weight in the batch, and within that the class with less.
+	var classWeights [len(queueClasses)]int
+	var kindWeights [mempool.KindRelayed + 1]int
+	for r.queuedWeight > 0 && kindWeights[mempool.KindForwarded]+kindWeights[mempool.KindRelayed] < mempool.MaxBatchWeight {
+		class := slices.IndexFunc(r.waiting[:], func(queues []*peerQueue) bool { return len(queues) > 0 })
+		for other, queues := range r.waiting {
+			kindLead := kindWeights[queueClasses[other].kind] - kindWeights[queueClasses[class].kind]
+			if len(queues) > 0 && cmp.Or(kindLead, classWeights[other]-classWeights[class]) < 0 {
 				class = other
 			}
 		}
@@ -176,10 +167,12 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 			r.waiting[class] = append(r.waiting[class], queue)
 		}
 		batch = append(batch, next)
-		classWeights[class] += mempool.ComputeWeight(next.raw)
-		r.addWeight(queue, -mempool.ComputeWeight(next.raw))
+		weight := mempool.ComputeWeight(next.raw)
+		classWeights[class] += weight
+		kindWeights[next.kind] += weight
+		r.addWeight(queue, -weight)
 	}
-	return batch, r.queuedWeight > r.pendingJobCount*batchWeight
+	return batch, r.queuedWeight > r.pendingJobCount*mempool.MaxBatchWeight
 }
 
 // removeKnown drops the items that have entered the pool while they were queued, and returns the repetitions within

@@ -20,15 +20,11 @@ const (
 	// leaderMessageRate batches a second. A submission that follows a longer pause leaves at once.
 	leaderMessageRate = 1500
 	minBatchInterval  = 5 * time.Millisecond
-	// retryInterval separates the retries of a submission that no payload holds.
-	retryInterval = time.Second
-	// maxRetryBytes bounds each periodic retry, because a leader that is behind already has those submissions.
-	// A new leader gets twice as much, which is half of the send queue of a link.
-	maxRetryBytes = 2 << 20
+	// linkBytes is the receive queue of a link, and what a validator reads from a follower in a second. It bounds each
+	// periodic retry. A new leader gets twice as much, which is half of the send queue.
+	linkBytes = 2 << 20
 	// followerFanout is the number of validators to which a follower forwards.
 	followerFanout = 2
-	// upstreamBytesPerSecond is what a follower sends to each of them. A validator reads 2 MiB/s, including requests.
-	upstreamBytesPerSecond = 15 << 17
 )
 
 // Sender is the side of the entry node. Only its Observe methods may overlap with another one.
@@ -86,19 +82,19 @@ func (s *Sender) Tick() (deadline time.Time) {
 	}
 	if hasReconnected := s.hasReconnected.Swap(false); hasChanged || hasReconnected {
 		s.pool.TakeAdmitted()
-		s.queue, s.retriedAt = limitBytes(s.pool.ListUnordered(0), 2*maxRetryBytes), now
+		s.queue, s.retriedAt = limitBytes(s.pool.ListUnordered(0), 2*linkBytes), now
 	}
 	if now.Before(s.nextBatchAt) {
 		return s.nextBatchAt // The pool requests no further tick until TakeAdmitted.
 	}
 	hasBacklog := len(s.queue) > 0
 	s.queue = append(s.queue, s.pool.TakeAdmitted()...)
-	if now.Sub(s.retriedAt) >= retryInterval {
+	if now.Sub(s.retriedAt) >= mempool.RetryInterval {
 		s.retriedAt = now
 		s.queueRetries(hasBacklog)
 	}
 	if len(s.queue) == 0 {
-		return s.retriedAt.Add(retryInterval)
+		return s.retriedAt.Add(mempool.RetryInterval)
 	}
 	s.sendBatch(now)
 	return s.nextBatchAt
@@ -111,7 +107,7 @@ func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
 		return s.config.NextLeaders(1)
 	}
 	// The timeout allows for one retry.
-	if timeout := 2 * retryInterval; now.Sub(s.rotatedAt) >= timeout {
+	if timeout := 2 * mempool.RetryInterval; now.Sub(s.rotatedAt) >= timeout {
 		s.rotatedAt = now
 		if len(s.pool.ListWaiting(timeout)) > 0 {
 			s.upstreamOffset += followerFanout
@@ -127,15 +123,15 @@ func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
 
 // queueRetries repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
 func (s *Sender) queueRetries(hasBacklog bool) {
-	maxBytes := maxRetryBytes
+	maxBytes := linkBytes
 	if s.isFollower() {
 		if hasBacklog {
 			return
 		}
-		maxBytes = upstreamBytesPerSecond / 2 // The other half is for new submissions.
+		maxBytes = linkBytes / 2 // The other half is for new submissions.
 	}
 	isQueued := s.indexQueue()
-	retries := limitBytes(s.pool.ListUnordered(retryInterval/2), maxBytes)
+	retries := limitBytes(s.pool.ListUnordered(mempool.RetryInterval/2), maxBytes)
 	s.queue = append(s.queue, slices.DeleteFunc(retries, func(e *mempool.Entry) bool { return isQueued[e] })...)
 }
 
@@ -178,7 +174,7 @@ func (s *Sender) sendBatch(now time.Time) {
 		}
 	}
 	if s.isFollower() {
-		pause = max(pause, time.Duration(byteCount)*time.Second/upstreamBytesPerSecond)
+		pause = max(pause, time.Duration(byteCount)*time.Second/(linkBytes*15/16)) // The rest is for requests.
 	}
 	s.nextBatchAt = now.Add(pause)
 }
