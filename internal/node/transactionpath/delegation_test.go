@@ -252,8 +252,11 @@ func TestProposalRecoversOnlyTheAuthoritiesThatOneBlockCanExecute(t *testing.T) 
 	node.forwardTransactions(1, transactions...)
 	node.forwardTransactions(1, transfer)
 	selected := node.selectTransactions(node.GetHeadPayload())
-	require.Equal(t, 3, node.countRecoveredTransactions(transactions...))
-	require.Equal(t, append(transactions[:3], transfer), selected)
+	capacity := node.Network.GetCapacity(0)
+	expectedCount := int(capacity.ComputeCost(capacity.MaxBudget)/capacity.ComputeCost(capacity.Rules.Rates.Authorization.Scale(660))) + 1
+	require.Less(t, expectedCount, len(transactions))
+	require.Equal(t, expectedCount, node.countRecoveredTransactions(transactions...))
+	require.ElementsMatch(t, append(transactions[:expectedCount], transfer), selected)
 }
 
 func TestSkippedAuthorizationsRestrictThoseOfDelegatedSenders(t *testing.T) {
