@@ -16,7 +16,7 @@ import (
 func TestLargePayloadsSurviveAKillOfAllValidatorsAndADamagedFile(t *testing.T) {
 	runInParallel(t)
 	const damaged, maxBurstCount = 3, 20
-	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Consensus.BlockInterval.Duration = 50 * time.Millisecond })
+	n := startSyncNetwork(t, 4, 1000, func(*node.Config) {}, setBlockInterval(50*time.Millisecond))
 	var (
 		receipts []*types.Receipt
 		links    []string

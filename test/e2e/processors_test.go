@@ -55,7 +55,7 @@ func (n *syncNetwork) sendBurst(index, count, dataBytes int) []*types.Receipt {
 // A block's hash covers that of its parent, so equal last blocks imply equal chains.
 func TestValidatorsWithAndWithoutVectorInstructionsAgreeOnEveryBlock(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Consensus.BlockInterval.Duration = 200 * time.Millisecond })
+	n := startSyncNetwork(t, 4, 1000, func(*node.Config) {}, setBlockInterval(200*time.Millisecond))
 	for index, disabled := range []string{"cpu.avx512f=off", "cpu.avx2=off"} {
 		n.killValidator(index)
 		spec, _ := devnet.NewValidatorSpec(filepath.Join(binaryDirectory, "pinchain"), n.Directory, index)

@@ -71,7 +71,7 @@ func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
 	n.killValidator(0)
 	config, err := node.LoadConfig(n.getPath(0, "node.toml"))
 	require.NoError(t, err)
-	config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = height-300, 100*time.Millisecond
+	config.Sync.RetainedBlocks = height - 300
 	require.NoError(t, configfile.WriteTOML(n.getPath(0, "node.toml"), config, 0o644))
 	n.startValidator(0)
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > 0 })
