@@ -75,7 +75,7 @@ func TestPathRandomLoad(t *testing.T) {
 	}
 }
 
-func checkProperties(t *testing.T, seed uint64, result simulation.Result) {
+func checkProperties(t testing.TB, seed uint64, result simulation.Result) {
 	for _, property := range pathcheck.ListProperties() {
 		if err := result.Check(property); err != nil && strings.Contains(*propertyDigits, fmt.Sprint(int(property))) {
 			t.Errorf("seed %d violates %v", seed, err)
