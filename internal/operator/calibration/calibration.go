@@ -164,5 +164,6 @@ func (c *temporaryChain) executeBlock(ctx context.Context, callee common.Address
 type unusedViews struct{ bitcoin.View }
 
 func (v unusedViews) WaitView(context.Context, chainhash.Hash) (bitcoin.View, error) { return v, nil }
-func (v unusedViews) GetView(chainhash.Hash) (bitcoin.View, error)                   { return v, nil }
-func (unusedViews) Release()                                                         {}
+
+func (v unusedViews) GetView(chainhash.Hash) (bitcoin.View, error) { return v, nil }
+func (unusedViews) Release()                                       {}
