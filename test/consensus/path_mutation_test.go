@@ -125,7 +125,7 @@ func TestPathPropertiesCatchPlantedBugs(t *testing.T) {
 	}
 }
 
-// TestPathCasesNoticeDisabledMechanisms switches off one special case of the node's pool at a time.
+// TestPathCasesNoticeDisabledMechanisms switches off one mechanism of the node's path at a time.
 func TestPathCasesNoticeDisabledMechanisms(t *testing.T) {
 	if !*isMeasuring {
 		t.Skip("needs -measure")
@@ -134,25 +134,18 @@ func TestPathCasesNoticeDisabledMechanisms(t *testing.T) {
 		mutation
 		caseName, expectedFailure string
 	}{
-		"votes that wait for the backlog": {
-			mutation{"node/ordering/application.go", "backlog > maxVotedBacklog &&", "false &&"}, "costly leader on slow cores", "got: the p99 of users",
+		"idle counter": {
+			mutation{"node/mempool/inclusion/counters.go", "c.idle += block.duration", ""}, "three censoring leaders", "property 2",
 		},
-		"resignation of a lagging leader": {
-			mutation{"node/transactionpath/leaderpool.go", "return p.config.GetNetworkHeight() >", "return false && p.config.GetNetworkHeight() >"},
-			"successor is far behind", "the p99 of users",
+		"order counter": {
+			mutation{"node/mempool/inclusion/counters.go", "return c.idle + c.order", "return c.idle"}, "costly leader", "property 2",
 		},
-		"exception for an outage": {
-			mutation{"node/mempool/sweep.go", "if age < maxQueueDelay || (", "if true || ("}, "three censoring leaders", "property 4",
+		"duty to acknowledge": {
+			mutation{"node/duty/duty.go", "source: config.Acknowledgements}", "source: nil}"}, "6 stale acknowledgements", "property 2",
 		},
-		"limit on a proposal's execution time": {
-			mutation{"node/mempool/selection.go", "interval, queued := ", "if true { return time.Hour }; interval, queued := "}, "overload on slow machines", "property 2",
-		},
-		"measured slowdown": {
-			mutation{"node/mempool/capacity.go", "c.slowdownPercent = max(int64(100*measuredTime/accrualTime), 100)", "_, _ = measuredTime, accrualTime"},
-			"overload on slow machines", "property [23]",
-		},
-		"share of one sender": {
-			mutation{"node/mempool/capacity.go", "return earlierDuration > 0 &&", "return false &&"}, "one key outbids everyone", "property 5",
+		"memory of the succession": {
+			mutation{"node/consensus/leadership/succession.go", "failed := history.listFailedLeaders()", "var failed []quorum.ValidatorIndex"},
+			"7 the best placed region lies", "leads again",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -23,14 +23,12 @@ const (
 	witnessTimeout = 500 * time.Millisecond
 	// maxWindowShares keeps the share of an entry node large enough for one busy sender.
 	maxWindowShares = 8
-	// broadcastInterval is the least time between two messages of an entry node to all validators.
-	broadcastInterval = time.Second
 )
 
 // lateSender is the entry node's side of the late path.
 type lateSender struct {
 	polledAt, sentAt, broadcastAt time.Time
-	// declaredAt has the time at which the submissions of each late sender last went to witnesses.
+	// declaredAt has the time at which the late submissions last went to witnesses.
 	declaredAt map[common.Hash]time.Time
 }
 
@@ -65,7 +63,7 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 	if longestWait < m.capacity.BlockInterval {
 		return
 	}
-	if longestWait >= witnessTimeout && now.Sub(m.late.broadcastAt) >= broadcastInterval {
+	if longestWait >= witnessTimeout && now.Sub(m.late.broadcastAt) >= mempool.RetryInterval {
 		m.late.broadcastAt = now
 		m.environment.SendItems(mempool.KindLate, [][]byte{oldest}, m.drawWitnesses(now, len(m.origins))...)
 	}

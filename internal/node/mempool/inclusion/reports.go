@@ -14,7 +14,6 @@ import (
 // Each validator times only a sample of the transactions, and a term ends only if almost all honest ones complain. So a
 // validator reports a long wait to all others, and adopts a wait that f+1 and a margin of f/3 have reported.
 const (
-	reportLifetime = 10 * time.Second
 	// A report is one item: the leader's index in 2 bytes, then the wait in nanoseconds in 8, both big-endian.
 	reportBytes = 10
 )
@@ -30,7 +29,7 @@ type waitReport struct {
 }
 
 func (r waitReport) getWait(now time.Time) time.Duration {
-	if now.Sub(r.time) >= reportLifetime {
+	if now.Sub(r.time) >= witnessedLifetime {
 		return 0
 	}
 	return max(r.wait, 0)
@@ -45,7 +44,7 @@ func (m *Monitor) reportWait(now time.Time, wait time.Duration) {
 	for deadline < previous.wait {
 		deadline *= 2
 	}
-	if wait > deadline || now.Sub(previous.time) >= reportLifetime/4 {
+	if wait > deadline || now.Sub(previous.time) >= witnessedLifetime/4 {
 		*previous = waitReport{wait, now}
 		report := binary.BigEndian.AppendUint16(nil, uint16(m.leaders[0]))
 		m.environment.SendItems(mempool.KindWaitReport, [][]byte{binary.BigEndian.AppendUint64(report, uint64(wait))}, m.listPeers()...)

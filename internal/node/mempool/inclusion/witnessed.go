@@ -18,7 +18,7 @@ import (
 const (
 	// relayLeadTime is what the blocks before the first counted one add to a wait that is not zero, so that it compares with the wait of a pin.
 	relayLeadTime = 300 * time.Millisecond
-	// witnessedLifetime runs from the last late batch with a transaction. One with a wait does not expire.
+	// witnessedLifetime runs from the last late batch with a transaction. One with a wait does not expire. It is also the lifetime of a report.
 	witnessedLifetime = 10 * time.Second
 	// conflictPenalty times its weight is charged to the origin of a transaction whose nonce another one uses.
 	conflictPenalty = 16
