@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/connection"
 	"github.com/pinchain/pinchain/internal/lend/custodian"
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
@@ -67,16 +67,15 @@ func (f *custodianFlags) runCustodian(command *cobra.Command) (err error) {
 	if config.AcknowledgedThefts, err = lend.ParseOutpoints(f.acknowledgedThefts); err != nil {
 		return fmt.Errorf("--acknowledge-theft: %w", err)
 	}
-	urls, verifierByURL := config.RPCURLs, copyVerifiers(verifier, config.RPCURLs)
-	nodes, err := client.NewMultiClient(urls, verifier, 1)
+	nodes, err := connection.DialGroup(config.RPCURLs, verifier)
 	if err != nil {
 		return err
 	}
 	defer nodes.Close()
-	config.AllNodes = newNodeGroup(nodes, len(urls), verifier)
+	verifierByURL := copyVerifiers(verifier, config.RPCURLs)
+	config.AllNodes = nodes.NodeGroup
 	config.Dial = func(ctx context.Context, url string) (custodian.Node, error) {
-		connection, err := client.DialWithVerifier(ctx, url, verifierByURL[url])
-		return &routedNode{connection, nodes, slices.Index(urls, url)}, err
+		return nodes.DialMember(ctx, url, verifierByURL[url])
 	}
 	if f.metricsAddress != "" {
 		if config.Monitoring, err = net.Listen("tcp", f.metricsAddress); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -202,10 +201,10 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 		return nil, err
 	}
 	if s.contract == "" {
-		if err := s.client.VerifyDeployment(ctx); errors.Is(err, lend.ErrRecordOutdated) {
-			return nil, s.completeRecord(ctx, key, err)
-		} else if err != nil {
+		if completed, err := s.client.FindCompletedRecord(ctx, key); err != nil {
 			return nil, err
+		} else if completed != nil {
+			return nil, s.saveCompletedRecord(*completed)
 		}
 	}
 	receipt, err := s.client.AddCustodianKey(ctx, key)
@@ -223,17 +222,7 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 	return receipt, nil
 }
 
-// completeRecord finishes an add-custodian-key that was interrupted, or that a Safe has sent.
-// It returns outdatedErr unless key is all that the record lacks.
-func (s *lendSession) completeRecord(ctx context.Context, key lend.KeySet, outdatedErr error) error {
-	deployment, err := s.client.NewVerifiedReader().FetchDeployment(ctx)
-	if err != nil {
-		return err
-	}
-	expected := s.client.Deployment
-	if expected.CustodianKeys = append(slices.Clone(expected.CustodianKeys), key.Encode()); !reflect.DeepEqual(expected, deployment) {
-		return outdatedErr
-	}
+func (s *lendSession) saveCompletedRecord(deployment lend.Deployment) error {
 	if err := deployment.Save(s.getDeploymentPath()); err != nil {
 		return err
 	}

@@ -98,15 +98,11 @@ func (s *lendSession) printDepositAddress(ctx context.Context, args []string) er
 	if err != nil {
 		return err
 	}
-	// The keys of a deployment record need no node's confirmation.
-	if err := s.reader.Deployment.ConfirmKeys(ctx, s.node); err != nil && (s.contract != "" || !errors.Is(err, lend.ErrUnconfirmed)) {
-		return err
-	}
-	scheme, err := s.reader.GetDepositScheme()
+	script, err := s.reader.BuildConfirmedDepositScript(ctx, account, s.contract == "")
 	if err != nil {
 		return err
 	}
-	s.printLine("%s", s.formatScript(scheme.BuildOutputScript(account)))
+	s.printLine("%s", s.formatScript(script))
 	return nil
 }
 

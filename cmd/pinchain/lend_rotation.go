@@ -46,13 +46,8 @@ func (s *lendSession) retireKey(ctx context.Context, args []string) (*types.Rece
 		return nil, fmt.Errorf("key version %d is the newest: run add-custodian-key first", keyVersion)
 	}
 	if !s.isFlagSet("force") && !s.isFlagSet("undo") {
-		seizedIDs, err := s.client.NewVerifiedReader().ListUncreditedSurpluses(ctx, schemes[keyVersion])
-		if err != nil {
+		if err := s.client.CheckSurplusesCredited(ctx, schemes[keyVersion]); err != nil {
 			return nil, err
-		}
-		if len(seizedIDs) > 0 {
-			return nil, fmt.Errorf("%d liquidations owe a surplus to key version %d that is not credited yet: "+
-				"wait until each is paid and claimed, or released if it is below min-deposit, or give --force", len(seizedIDs), keyVersion)
 		}
 	}
 	return s.client.SetKeyRetired(ctx, keyVersion, !s.isFlagSet("undo"))
@@ -92,19 +87,12 @@ func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error 
 	return nil
 }
 
-func (s *lendSession) selectMigrations(ctx context.Context, args []string) (deposits []contracts.DepositView, err error) {
+func (s *lendSession) selectMigrations(ctx context.Context, args []string) ([]contracts.DepositView, error) {
 	if len(args) > 0 {
 		deposit, err := s.findDeposit(ctx, args[0])
 		return []contracts.DepositView{deposit}, err
 	}
-	err = s.client.NewVerifiedReader().VisitListedPositions(ctx, func(position lend.Position) {
-		for _, deposit := range position.Deposits {
-			if int(deposit.KeyVersion) < len(s.reader.Deployment.CustodianKeys)-1 {
-				deposits = append(deposits, deposit)
-			}
-		}
-	})
-	return deposits, err
+	return s.client.ListDepositsOfOlderKeys(ctx)
 }
 
 // printKeys shows what still needs each key: the deposits in positions, and the payouts that are not paid.

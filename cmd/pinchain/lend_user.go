@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"slices"
 	"strings"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/spf13/cobra"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 )
@@ -94,27 +93,19 @@ func (s *lendSession) repayDebt(ctx context.Context, args []string) (*types.Rece
 	if err != nil {
 		return nil, err
 	}
-	maxAmount, err := s.parseRepayment(ctx, args[0], func() (common.Address, error) { return account, nil })
+	maxAmount, err := parseRepayment(args[0], func() (*big.Int, error) { return s.client.ComputeFullRepayment(ctx, account) })
 	if err != nil {
 		return nil, err
 	}
 	return s.client.Repay(ctx, account, maxAmount)
 }
 
-// parseRepayment parses AMOUNT, or "all" for the whole debt of the account that getAccount returns.
-func (s *lendSession) parseRepayment(ctx context.Context, text string, getAccount func() (common.Address, error)) (*big.Int, error) {
-	if !strings.EqualFold(strings.TrimSpace(text), "all") {
-		return lend.ParseDecimal(text, lend.TokenDecimals)
+// parseRepayment parses AMOUNT, or "all" for the result of computeAll.
+func parseRepayment(text string, computeAll func() (*big.Int, error)) (*big.Int, error) {
+	if strings.EqualFold(strings.TrimSpace(text), "all") {
+		return computeAll()
 	}
-	account, err := getAccount()
-	if err != nil {
-		return nil, err
-	}
-	position, err := s.client.NewVerifiedReader().GetPosition(ctx, account)
-	if err != nil {
-		return nil, err
-	}
-	return lend.AddInterestMargin(position.Debt), nil
+	return lend.ParseDecimal(text, lend.TokenDecimals)
 }
 
 func (s *lendSession) checkCollateral(ctx context.Context, args []string) (*types.Receipt, error) {
@@ -140,41 +131,25 @@ func (s *lendSession) auditPositions(ctx context.Context, args []string) (*types
 	return nil, s.client.AuditInBatches(ctx, accounts, s.printReceipt)
 }
 
-func (s *lendSession) requestRelease(ctx context.Context, args []string) (receipt *types.Receipt, _ error) {
-	deposit, payeeScript, err := s.parsePayout(ctx, args)
-	if err == nil {
-		receipt, err = s.client.RequestRelease(ctx, deposit.OutputId, payeeScript)
-	}
-	if lend.IsRevert(err, "UnknownDeposit") && payeeScript != nil {
-		return s.releaseSmallOutput(ctx, args[0], payeeScript, err)
-	}
-	return receipt, err
-}
-
-// releaseSmallOutput tries each key version, so that no node selects one. It returns unknownErr unless the
-// output pays an address of the signing account.
-func (s *lendSession) releaseSmallOutput(ctx context.Context, text string, payeeScript []byte, unknownErr error) (*types.Receipt, error) {
-	outpoint, err := lend.ParseOutpoint(text)
+func (s *lendSession) requestRelease(ctx context.Context, args []string) (*types.Receipt, error) {
+	outpoint, payeeScript, err := s.parsePayout(args)
 	if err != nil {
 		return nil, err
 	}
-	for keyVersion := range slices.Backward(s.client.Deployment.CustodianKeys) {
-		receipt, err := s.client.ReleaseSmallOutput(ctx, uint8(keyVersion), outpoint, payeeScript)
-		if !lend.IsRevert(err, "ScriptMismatch", "OutputNotFound") {
-			return receipt, err
-		}
-	}
-	return nil, unknownErr
+	return s.client.ReleaseOutput(ctx, outpoint, payeeScript)
 }
 
 func (s *lendSession) liquidateDeposit(ctx context.Context, args []string) (*types.Receipt, error) {
-	deposit, payeeScript, err := s.parsePayout(ctx, args)
+	outpoint, payeeScript, err := s.parsePayout(args)
 	if err != nil {
 		return nil, err
 	}
-	maxRepayment, err := s.parseRepayment(ctx, s.command.Flag("max-repayment").Value.String(), func() (common.Address, error) {
-		verified, err := s.client.NewVerifiedReader().GetDeposit(ctx, lend.GetOutpoint(deposit))
-		return verified.Account, err
+	deposit, err := s.reader.GetDeposit(ctx, outpoint)
+	if err != nil {
+		return nil, err
+	}
+	maxRepayment, err := parseRepayment(s.command.Flag("max-repayment").Value.String(), func() (*big.Int, error) {
+		return s.client.ComputeOwnersRepayment(ctx, outpoint)
 	})
 	if err != nil {
 		return nil, err
@@ -183,8 +158,8 @@ func (s *lendSession) liquidateDeposit(ctx context.Context, args []string) (*typ
 }
 
 // parsePayout parses the arguments OUTPUT EXTERNAL_ADDRESS.
-func (s *lendSession) parsePayout(ctx context.Context, args []string) (contracts.DepositView, []byte, error) {
-	deposit, depositErr := s.findDeposit(ctx, args[0])
+func (s *lendSession) parsePayout(args []string) (wire.OutPoint, []byte, error) {
+	outpoint, outpointErr := lend.ParseOutpoint(args[0])
 	payeeScript, addressErr := lend.ParseExternalAddress(args[1], s.node.Verifier().ExternalParams())
-	return deposit, payeeScript, errors.Join(depositErr, addressErr)
+	return outpoint, payeeScript, errors.Join(outpointErr, addressErr)
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -16,11 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
-const (
-	lendPollInterval = 500 * time.Millisecond
-	// failedClaimInterval bounds the rate of the transactions that a lying node can cause by estimating a refused claim.
-	failedClaimInterval = 5 * time.Second
-)
+const lendPollInterval = 500 * time.Millisecond
 
 // isFlagSet reports whether the verb has the Boolean flag name, and it is set.
 func (s *lendSession) isFlagSet(name string) bool {
@@ -51,37 +46,13 @@ func (s *lendSession) pollProgress(ctx context.Context, getProgress func() (stri
 }
 
 // claimWhenConfirmed returns no receipt if someone else, such as the custodian, credits account first.
-func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (receipt *types.Receipt, err error) {
-	hasFailedTransaction := false
-	err = s.pollProgress(ctx, func() (progress string, err error) {
-		if hasFailedTransaction && !concurrency.Sleep(ctx, failedClaimInterval) {
-			return "", fmt.Errorf("stopped waiting after a failed claim: %w", ctx.Err())
-		}
-		receipt, err = s.client.ClaimDeposit(ctx, account, keyVersion, outpoint)
-		_, hasFailedTransaction = errors.AsType[*lend.FailedTransactionError](err)
-		// err can join the refusals of several nodes, so the one that a receipt can prove comes first.
-		if lend.IsRevert(err, "AlreadyCredited") && s.isCreditProven(ctx, account, outpoint) {
-			s.printLine("The output is already credited to %s.", account)
-			return "", nil
-		}
-		if lend.IsRevert(err, "OutputNotFound") {
-			return "the pin has not reached the output", nil
-		}
-		if revert := lend.FindRevert(err, "InsufficientConfirmations"); revert != nil {
-			return revert.Reason, nil
-		}
-		if lend.IsRevert(err, "StalePin") {
-			return "the pin is stale", nil
-		}
-		return "", err
-	})
-	return receipt, err
-}
-
-// isCreditProven reports whether verified receipts show that outpoint is credited to account.
-func (s *lendSession) isCreditProven(ctx context.Context, account common.Address, outpoint wire.OutPoint) bool {
-	deposit, err := s.client.NewVerifiedReader().GetDeposit(ctx, outpoint)
-	return err == nil && deposit.Account == account
+func (s *lendSession) claimWhenConfirmed(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
+	waiter := lend.ClaimWaiter{Client: s.client, Account: account, KeyVersion: keyVersion, Outpoint: outpoint}
+	err := s.pollProgress(ctx, func() (string, error) { return waiter.PollProgress(ctx) })
+	if err == nil && waiter.Receipt == nil {
+		s.printLine("The output is already credited to %s.", account)
+	}
+	return waiter.Receipt, err
 }
 
 // waitForPayment follows the payout of the argument OUTPUT until it is paid.

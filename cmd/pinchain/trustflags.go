@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/lend/connection"
 )
 
 const epochDirectoryName = "verified-epochs"
@@ -59,4 +61,16 @@ func (f *trustFlags) selectEpochDirectory(genesisPath, fallbackDirectory string)
 		return "", fmt.Errorf("%s is not writable, so --epoch-dir is required: %w", genesisDirectory, err)
 	}
 	return filepath.Join(configDirectory, "pinchain", epochDirectoryName), nil
+}
+
+func (f *trustFlags) dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
+	verifier, err := f.openVerifier(genesisPath, "")
+	if err != nil {
+		return nil, err
+	}
+	group, err := connection.DialGroup(urls, verifier)
+	if err != nil {
+		return nil, err
+	}
+	return group, nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -27,8 +26,8 @@ const (
 	// ReplaceableSequence signals BIP 125 replaceability.
 	ReplaceableSequence = wire.MaxTxInSequenceNum - 2
 
-	// minReleaseValue is the contract's MIN_RELEASE_VALUE.
-	minReleaseValue = 1000
+	// minReleaseValue is the contract's MIN_RELEASE_VALUE, and earlierMinReleaseValue that of its versions below 4.
+	minReleaseValue, earlierMinReleaseValue = 1000, 721
 	// migrationBaseBytes is the size of a migration without its witness.
 	migrationBaseBytes = 107
 	// maxSignatureBytes includes the hash type and the length prefix.
@@ -97,10 +96,11 @@ func (d Deployment) ListAnnouncedPayments(receipt *types.Receipt) (payments []Pa
 
 // decodePayment requires the form of a payment of the deposit with id.
 func decodePayment(encoding []byte, id bitcoin.OutputID) (*wire.MsgTx, error) {
-	const maxPaymentBytes = 200
+	// | version, 4 | input count, 1 | outpoint, 36 | script length, 1 | sequence, 4 | output count, 1 | ...
+	const inputCountOffset, scriptLengthOffset, outputCountOffset, maxOutputCount = 4, 41, 46, 3
 	transaction := new(wire.MsgTx)
-	// Decoding allocates by the counts in the encoding, so its length and its input count are checked first.
-	if len(encoding) > maxPaymentBytes || len(encoding) < 47 || encoding[4] != 1 || encoding[41] != 0 || encoding[46] > 3 ||
+	// Decoding allocates by the counts in the encoding, so those are checked first.
+	if len(encoding) <= outputCountOffset || encoding[inputCountOffset] != 1 || encoding[scriptLengthOffset] != 0 || encoding[outputCountOffset] > maxOutputCount ||
 		transaction.DeserializeNoWitness(bytes.NewReader(encoding)) != nil || bitcoin.NewOutputID(transaction.TxIn[0].PreviousOutPoint) != id ||
 		len(transaction.TxOut) < 2 || !txscript.IsPayToAnchorScript(transaction.TxOut[len(transaction.TxOut)-1].PkScript) {
 		return nil, fmt.Errorf("transaction %.200x is no payment of output ID %x", encoding, id)
@@ -163,5 +163,5 @@ func (c *Client) RecordOutcomes(ctx context.Context, ids ...bitcoin.OutputID) (m
 
 // IsUnpaid reports whether a payout with status s is stolen, or may still need a payment.
 func (s PayoutStatus) IsUnpaid() bool {
-	return !slices.Contains([]PayoutStatus{PayoutPaid, PayoutSpent}, s)
+	return s != PayoutPaid && s != PayoutSpent
 }

@@ -15,7 +15,7 @@ import (
 // ListUncreditedSurpluses returns the seized outputs of the liquidations that owe to an address of scheme a surplus that can be claimed
 // or released, and whose borrower has no deposit that is this surplus.
 func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositScheme) (ids []bitcoin.OutputID, _ error) {
-	parameters, err := r.GetParameters(ctx)
+	minRecordableValue, err := r.getMinRecordableValue(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,6 @@ func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositSche
 	}); err != nil {
 		return nil, err
 	}
-	minRecordableValue := max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue))
 	isMatched := make(map[[32]byte]bool)
 	for _, payout := range liquidations {
 		if PayoutStatus(payout.Status) != PayoutPaid {
@@ -74,6 +73,19 @@ func (r *Reader) ListUncreditedSurpluses(ctx context.Context, scheme DepositSche
 		}
 	}
 	return ids, nil
+}
+
+// getMinRecordableValue returns the smallest output that the deployed contract can credit or release.
+func (r *Reader) getMinRecordableValue(ctx context.Context) (uint64, error) {
+	parameters, err := r.GetParameters(ctx)
+	if err != nil {
+		return 0, err
+	}
+	version, err := r.GetVersion(ctx)
+	if version < FixedPaymentVersion {
+		parameters.MinDepositValue = min(parameters.MinDepositValue, earlierMinReleaseValue)
+	}
+	return max(MinOutputValue, min(parameters.MinDepositValue, minReleaseValue)), err
 }
 
 // hasUncreditedOutput reports whether payment has an output to script of at least minValue that the contract has not recorded.

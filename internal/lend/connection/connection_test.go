@@ -1,4 +1,4 @@
-package main
+package connection
 
 import (
 	"context"
@@ -25,4 +25,9 @@ func TestReadOfAPausedNodeFailsWithoutTheCallersDeadline(t *testing.T) {
 	_, err = memberNode{nodes, 0, verifier, time.Millisecond}.HeaderByNumber(ctx, nil)
 	require.True(t, client.IsRetryable(err), err)
 	require.NoError(t, ctx.Err())
+}
+
+func TestRepeatedURLIsRefused(t *testing.T) {
+	_, err := DialGroup([]string{"http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.1:1"}, nil)
+	require.ErrorContains(t, err, "names http://127.0.0.1:1 twice")
 }

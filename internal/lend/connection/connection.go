@@ -1,4 +1,5 @@
-package main
+// Package connection joins several RPC nodes into one lend.Node, which trusts none of them alone.
+package connection
 
 import (
 	"context"
@@ -21,41 +22,53 @@ import (
 // readTimeout bounds one request, so that a paused node fails also in a command without a timeout.
 const readTimeout = 30 * time.Second
 
-// lendConnection is a lendNode over all --rpc nodes.
-type lendConnection struct {
+// Group reads from all of its nodes by the rules of lend.NodeGroup.
+type Group struct {
 	*lend.NodeGroup
 	nodes *client.MultiClient
+	urls []string
 }
 
-// dialLendNode connects in the background, so that no node delays the use of another.
-func (f *trustFlags) dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {
+// DialGroup connects in the background, so that no node delays the use of another.
+func DialGroup(urls []string, verifier *client.Verifier) (*Group, error) {
 	for index, url := range urls {
 		if slices.Contains(urls[:index], url) {
 			return nil, fmt.Errorf("--rpc names %s twice, so its answers would count as those of two nodes", url)
 		}
 	}
-	verifier, err := f.openVerifier(genesisPath, "")
-	if err != nil {
-		return nil, err
-	}
 	nodes, err := client.NewMultiClient(urls, verifier, 1)
 	if err != nil {
 		return nil, err
 	}
-	return &lendConnection{newNodeGroup(nodes, len(urls), verifier), nodes}, nil
-}
-
-func newNodeGroup(nodes *client.MultiClient, nodeCount int, verifier *client.Verifier) *lend.NodeGroup {
-	members := make([]lend.Node, nodeCount)
+	members := make([]lend.Node, len(urls))
 	for index := range members {
 		members[index] = memberNode{nodes, index, verifier, readTimeout}
 	}
-	return lend.NewNodeGroup(members...)
+	return &Group{lend.NewNodeGroup(members...), nodes, urls}, nil
 }
 
-func (c *lendConnection) Close() { c.nodes.Close() }
+// Close ends the connections.
+func (c *Group) Close() { c.nodes.Close() }
 
-func (c *lendConnection) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
+// RoutedNode reads from one node, and sends transactions through a Group, so that no one node can drop or refuse a transaction.
+type RoutedNode struct {
+	*client.Client
+	member memberNode
+}
+
+// DialMember opens a new connection to the node of c at url, whose receipts verifier checks.
+func (c *Group) DialMember(ctx context.Context, url string, verifier *client.Verifier) (*RoutedNode, error) {
+	connection, err := client.DialWithVerifier(ctx, url, verifier)
+	return &RoutedNode{connection, memberNode{nodes: c.nodes, index: slices.Index(c.urls, url)}}, err
+}
+
+// SendTransactionVerified prefers the node that n reads from, so that later reads see the transaction's effects.
+func (n *RoutedNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	return n.member.SendTransactionVerified(ctx, transaction)
+}
+
+// GetPin needs equal answers from more nodes than may lie.
+func (c *Group) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error) {
 	return lend.QueryAgreeingNodes(ctx, c, func(ctx context.Context, node lend.Node) (pinapi.Pin, error) {
 		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) (pinapi.Pin, error) {
 			return c.GetPin(ctx, block)
@@ -63,7 +76,8 @@ func (c *lendConnection) GetPin(ctx context.Context, block pinapi.BlockID) (pina
 	})
 }
 
-func (c *lendConnection) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
+// GetEpochProofs takes any node's answer, because the caller verifies it.
+func (c *Group) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
 	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) ([]hexutil.Bytes, error) {
 		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) ([]hexutil.Bytes, error) {
 			return c.GetEpochProofs(ctx, firstEpoch, count)
