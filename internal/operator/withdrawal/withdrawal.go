@@ -19,6 +19,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
+	"github.com/pinchain/pinchain/internal/bitcoin/wallet"
 	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 )
 
@@ -67,7 +68,7 @@ type version struct {
 
 type withdrawal struct {
 	Config
-	wallet wallet
+	wallet transferScanner
 	// earlierTransfers were mined before the first version was signed. It is nil until then.
 	earlierTransfers map[chainhash.Hash]bool
 	// pending is the latest version while it can be mined, or nil.
@@ -76,14 +77,12 @@ type withdrawal struct {
 
 // Run sends transactions until the wallet has no coin that is worth its fee, and all of them have one confirmation.
 func Run(ctx context.Context, config Config) (Result, error) {
-	w := &withdrawal{Config: config, wallet: wallet{
-		script: publisher.WalletScript(config.Key.PubKey()), destination: config.Destination,
-		coinbaseMaturity: bitcoin.Height(config.Params.CoinbaseMaturity), coins: make(map[wire.OutPoint]*coin),
-	}}
+	script := publisher.WalletScript(config.Key.PubKey())
+	w := &withdrawal{Config: config, wallet: transferScanner{Wallet: wallet.New(config.Params, script), destination: config.Destination}}
 	if config.FeeRate < 1 || config.FeeRate > config.MaxFeeRate || config.MaxFeeRate > maxFeeRate {
 		return Result{}, fmt.Errorf("the fee rate is %d and its maximum %d, expected 1 <= rate <= maximum <= %d", config.FeeRate, config.MaxFeeRate, maxFeeRate)
 	}
-	if bytes.Equal(config.Destination, w.wallet.script) {
+	if bytes.Equal(config.Destination, script) {
 		return Result{}, errors.New("the destination is the address of the anchor wallet itself")
 	}
 	tip, err := config.Chain.WaitForHeaders(ctx)
@@ -139,7 +138,7 @@ func (w *withdrawal) handleTip(tipHeight bitcoin.Height) {
 	switch previous := w.pending; {
 	case previous == nil:
 		w.sendVersion(tipHeight, feeRate)
-	case !w.wallet.hasUnspentInputs(previous.transaction):
+	case !w.wallet.HasUnspentInputs(previous.transaction):
 		w.pending = nil
 		// At a constant rate, the anchors of a running validator would outbid every version.
 		if w.wallet.hasConflictingSpend(previous.transaction) {
@@ -151,7 +150,7 @@ func (w *withdrawal) handleTip(tipHeight bitcoin.Height) {
 	case tipHeight >= previous.sentHeight+publisher.ReplacementBlocks && previous.feeRate < w.MaxFeeRate:
 		w.sendVersion(tipHeight, w.doubleFeeRate(previous, feeRate))
 	}
-	w.Chain.RebroadcastTransactions(w.wallet.hasUnspentInputs)
+	w.Chain.RebroadcastTransactions(w.wallet.HasUnspentInputs)
 }
 
 func (w *withdrawal) doubleFeeRate(previous *version, minFeeRate int64) int64 {
@@ -162,9 +161,9 @@ func (w *withdrawal) doubleFeeRate(previous *version, minFeeRate int64) int64 {
 func (w *withdrawal) sendVersion(tipHeight bitcoin.Height, feeRate int64) {
 	var inputs []publisher.SpentOutput
 	var value int64
-	for _, c := range w.wallet.listUnspentCoins() {
-		if len(inputs) < maxInputs && c.spendableHeight <= tipHeight && c.Value > feeRate*publisher.InputVirtualBytes {
-			inputs, value = append(inputs, c.SpentOutput), value+c.Value
+	for _, c := range w.wallet.ListUnspentCoins() {
+		if len(inputs) < maxInputs && c.SpendableHeight <= tipHeight && c.Value > feeRate*publisher.InputVirtualBytes {
+			inputs, value = append(inputs, publisher.SpentOutput{Outpoint: c.Outpoint, Value: c.Value}), value+c.Value
 		}
 	}
 	virtualBytes := int64(overheadVirtualBytes + len(w.Destination) + len(inputs)*publisher.InputVirtualBytes)
@@ -191,7 +190,7 @@ func (w *withdrawal) summarizeResult() (result Result) {
 			result.Fee += mined.fee
 		}
 	}
-	for _, c := range w.wallet.listUnspentCoins() {
+	for _, c := range w.wallet.ListUnspentCoins() {
 		result.RemainingValue += c.Value
 	}
 	return result
