@@ -39,6 +39,11 @@ A child that spends only the anchor's 240 satoshis would need no wallet. But it 
 
 btcd accepted the payment, its child and the child's replacement with `--relaynonstd`. Its miner ignores a child's fee when it selects the parent, so the test of a fee spike builds the blocks itself.
 
+## Rates
+
+One run on a devnet of one validator and three signers, which shared 3 cores of a saturated host: the custodian claimed 128 deposits in about 0.5 s, in batches of 32. It had their 128 payments signed and sent in 1.9 s.
+Each request costs a signer one fsync, and the requests are sequential. At that rate the 11,000 payouts of a crash would take three minutes, which is less than one external block, so requests are not batched.
+
 ## Size
 
 The custodian's package fell from 3,189 to 2,431 lines, without tests. About 300 of those moved to packages that the signer shares.
