@@ -98,6 +98,24 @@ type Seizure struct {
 	MaxRepayment *big.Int
 }
 
+// VaultTerms is an auto generated low-level Go binding around an user-defined struct.
+type VaultTerms struct {
+	DebtCeiling          *big.Int
+	TargetUtilizationBps uint16
+	MaxPremiumBps        uint16
+}
+
+// VaultView is an auto generated low-level Go binding around an user-defined struct.
+type VaultView struct {
+	Vault           common.Address
+	IsOpen          bool
+	PoolBalance     *big.Int
+	TotalDebt       *big.Int
+	WrittenOffDebt  *big.Int
+	InterestRateBps uint16
+	Terms           VaultTerms
+}
+
 // CallRecorderMetaData contains all meta data concerning the CallRecorder contract.
 var CallRecorderMetaData = bind.MetaData{
 	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[],\"name\":\"CallFailed\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"output\",\"type\":\"bytes\"}],\"name\":\"CallRecorded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"output\",\"type\":\"bytes\"}],\"name\":\"RevertRecorded\",\"type\":\"event\"}]",
@@ -264,9 +282,9 @@ func (callRecorder *CallRecorder) UnpackCallFailedError(raw []byte) (*CallRecord
 
 // DolmenLendMetaData contains all meta data concerning the DolmenLend contract.
 var DolmenLendMetaData = bind.MetaData{
-	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"custody\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"AlreadyCredited\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"BatchTooLargeForMask\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"}],\"name\":\"DebtLimitExceeded\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositNotSpendable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"minValue\",\"type\":\"uint64\"}],\"name\":\"DepositTooSmall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"ERC1967InvalidImplementation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC1967NonPayable\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"EnforcedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ExpectedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"confirmations\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"required\",\"type\":\"uint256\"}],\"name\":\"InsufficientConfirmations\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"poolBalance\",\"type\":\"uint256\"}],\"name\":\"InsufficientLiquidity\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidInitialization\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"module\",\"type\":\"address\"}],\"name\":\"InvalidModule\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"}],\"name\":\"InvalidParameter\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"InvalidPayeeScript\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"KeyRetired\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"remainingSeconds\",\"type\":\"uint256\"}],\"name\":\"LiquidationGracePeriod\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"NoDebt\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"NotDepositOwner\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotInitializing\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"OutputNotFound\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"}],\"name\":\"OutputNotObservable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"name\":\"OutputSpent\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PinCatchingUp\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"PositionFull\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"liquidationThreshold\",\"type\":\"uint256\"}],\"name\":\"PositionHealthy\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"}],\"name\":\"RepaymentAboveMaximum\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"SafeERC20FailedOperation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"ScriptMismatch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePin\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePrice\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"UUPSUnauthorizedCallContext\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"slot\",\"type\":\"bytes32\"}],\"name\":\"UUPSUnsupportedProxiableUUID\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"}],\"name\":\"UnexpectedDepositState\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownDeposit\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"UnknownKeyVersion\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAccount\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAmount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"BadDebtDetected\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Borrowed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"CollateralChecked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"}],\"name\":\"DepositCredited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositEvicted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositImpaired\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositReinstated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositReleased\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositRestored\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"liquidator\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositSeized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"}],\"name\":\"Initialized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"name\":\"PayoutCreated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64[]\",\"name\":\"collaterals\",\"type\":\"uint64[]\"}],\"name\":\"PositionsAudited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"payer\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Repaid\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Unpaused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"Upgraded\",\"type\":\"event\"},{\"stateMutability\":\"nonpayable\",\"type\":\"fallback\"},{\"inputs\":[],\"name\":\"UPGRADE_INTERFACE_VERSION\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"}],\"name\":\"auditPositions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"borrow\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"checkCollateral\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"claimDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getDeposit\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getDepositScript\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"getPosition\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"badDebt\",\"type\":\"uint256\"},{\"internalType\":\"bool\",\"name\":\"liquidatable\",\"type\":\"bool\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView[]\",\"name\":\"deposits\",\"type\":\"tuple[]\"}],\"internalType\":\"structPositionView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"liquidate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPositions\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"badDebt\",\"type\":\"uint256\"},{\"internalType\":\"bool\",\"name\":\"liquidatable\",\"type\":\"bool\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView[]\",\"name\":\"deposits\",\"type\":\"tuple[]\"}],\"internalType\":\"structPositionView[]\",\"name\":\"positions\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"proxiableUUID\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"reinstateDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"releaseSmallOutput\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"maxAmount\",\"type\":\"uint256\"}],\"name\":\"repay\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"requestRelease\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newImplementation\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"upgradeToAndCall\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"neededRole\",\"type\":\"bytes32\"}],\"name\":\"AccessControlUnauthorizedAccount\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"AlreadyMigrated\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"feeValue\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"maxValue\",\"type\":\"uint64\"}],\"name\":\"InvalidMigrationFee\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutNotReissuable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutNotSettled\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"PositionLiquidatable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownPayout\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"revertData\",\"type\":\"bytes\"}],\"name\":\"BatchItemRefused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"successorTxid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"feeValue\",\"type\":\"uint64\"}],\"name\":\"DepositMigrated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"}],\"name\":\"PaymentAnnounced\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"externalBlockHash\",\"type\":\"bytes32\"}],\"name\":\"PayoutRefreshed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutReissued\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"externalBlockHash\",\"type\":\"bytes32\"}],\"name\":\"PayoutSettled\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"announcePayments\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"internalType\":\"structDepositClaim[]\",\"name\":\"claims\",\"type\":\"tuple[]\"}],\"name\":\"claimDeposits\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getPayment\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"},{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint8\",\"name\":\"surplusKeyVersion\",\"type\":\"uint8\"}],\"internalType\":\"structPaymentView\",\"name\":\"payment\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getPayout\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPayoutCount\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"}],\"internalType\":\"structSeizure[]\",\"name\":\"seizures\",\"type\":\"tuple[]\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"liquidateDeposits\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPayments\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"},{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint8\",\"name\":\"surplusKeyVersion\",\"type\":\"uint8\"}],\"internalType\":\"structPaymentView[]\",\"name\":\"payments\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPayouts\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView[]\",\"name\":\"payouts\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint56\",\"name\":\"feeValue\",\"type\":\"uint56\"}],\"name\":\"migrateDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"transactionIndex\",\"type\":\"uint32\"},{\"internalType\":\"bytes32[]\",\"name\":\"branch\",\"type\":\"bytes32[]\"}],\"name\":\"provePayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"}],\"name\":\"recordPayouts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"refreshPayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"reissuePayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"AccessControlBadConfirmation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"FeeRateOutOfBounds\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"ForcedPriceNotApproved\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidCustodianKey\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationAlreadyScheduled\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"remainingSeconds\",\"type\":\"uint256\"}],\"name\":\"OperationNotReady\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationNotScheduled\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ParametersChanged\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"referencePrice\",\"type\":\"uint256\"}],\"name\":\"PriceChangeTooLarge\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"TooManyFeeders\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"TooManyOperations\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"CustodianKeyAdded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"FeeRateUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"feeder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"ForcedPriceApproved\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bool\",\"name\":\"retired\",\"type\":\"bool\"}],\"name\":\"KeyRetirementUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"name\":\"MaxPriceChangeUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationCanceled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationExecuted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"readyAt\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"name\":\"OperationScheduled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"indexed\":false,\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"ParametersUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"funder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolFunded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolWithdrawn\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"quorum\",\"type\":\"uint8\"}],\"name\":\"PriceQuorumUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"feeder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"PriceReported\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"PriceUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"previousAdminRole\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"newAdminRole\",\"type\":\"bytes32\"}],\"name\":\"RoleAdminChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleGranted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleRevoked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"name\":\"TimelockUpdated\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"DEFAULT_ADMIN_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"GUARDIAN_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PAUSER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PRICE_FEED_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"TREASURER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"UPGRADER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"}],\"name\":\"addAccounts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"addCustodianKey\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"approveForcedPrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"inputHash\",\"type\":\"bytes32\"}],\"name\":\"authorizeUpgrade\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"cancelOperation\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"completeUpgrade\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"forcePrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"fundPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getCustodianKey\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getFeeRate\",\"outputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getKeyVersion\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getMaxPriceChange\",\"outputs\":[{\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getParameters\",\"outputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPrice\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"},{\"internalType\":\"uint64\",\"name\":\"age\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPriceQuorum\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"}],\"name\":\"getRoleAdmin\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getTimelock\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getToken\",\"outputs\":[{\"internalType\":\"contractIERC20\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getVersion\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"grantRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"hasRole\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"operator\",\"type\":\"address\"},{\"internalType\":\"contractIERC20\",\"name\":\"token\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"custodianKey\",\"type\":\"bytes\"},{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"initialize\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"isKeyRetired\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"listOperations\",\"outputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint48\",\"name\":\"readyAt\",\"type\":\"uint48\"},{\"internalType\":\"uint48\",\"name\":\"expiresAt\",\"type\":\"uint48\"},{\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"internalType\":\"structOperation[]\",\"name\":\"operations\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"callerConfirmation\",\"type\":\"address\"}],\"name\":\"renounceRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"expectedHash\",\"type\":\"bytes32\"},{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"replaceParameters\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"revokeRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"name\":\"scheduleOperation\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"}],\"name\":\"setFeeRate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"setFeeRateBounds\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"retired\",\"type\":\"bool\"}],\"name\":\"setKeyRetired\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"name\":\"setMaxPriceChange\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"setParameters\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"setPrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"quorum\",\"type\":\"uint8\"}],\"name\":\"setPriceQuorum\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"name\":\"setTimelock\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes4\",\"name\":\"interfaceId\",\"type\":\"bytes4\"}],\"name\":\"supportsInterface\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"withdrawPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ABI: "[{\"inputs\":[{\"internalType\":\"address\",\"name\":\"custody\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"target\",\"type\":\"address\"}],\"name\":\"AddressEmptyCode\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"AlreadyCredited\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"count\",\"type\":\"uint256\"}],\"name\":\"BatchTooLargeForMask\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"}],\"name\":\"DebtCeilingExceeded\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"}],\"name\":\"DebtLimitExceeded\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositNotSpendable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"minValue\",\"type\":\"uint64\"}],\"name\":\"DepositTooSmall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"ERC1967InvalidImplementation\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ERC1967NonPayable\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"EnforcedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ExpectedPause\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"FailedCall\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"confirmations\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"required\",\"type\":\"uint256\"}],\"name\":\"InsufficientConfirmations\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"poolBalance\",\"type\":\"uint256\"}],\"name\":\"InsufficientLiquidity\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidInitialization\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"module\",\"type\":\"address\"}],\"name\":\"InvalidModule\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"string\",\"name\":\"name\",\"type\":\"string\"}],\"name\":\"InvalidParameter\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"length\",\"type\":\"uint256\"}],\"name\":\"InvalidPayeeScript\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"KeyRetired\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"remainingSeconds\",\"type\":\"uint256\"}],\"name\":\"LiquidationGracePeriod\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"NoDebt\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"NotDepositOwner\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"NotInitializing\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"OutputNotFound\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumIExternalChain.Status\",\"name\":\"status\",\"type\":\"uint8\"}],\"name\":\"OutputNotObservable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"spentHeight\",\"type\":\"uint32\"}],\"name\":\"OutputSpent\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"PinCatchingUp\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"PositionFull\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"liquidationThreshold\",\"type\":\"uint256\"}],\"name\":\"PositionHealthy\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"}],\"name\":\"RepaymentAboveMaximum\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"bits\",\"type\":\"uint8\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"SafeCastOverflowedUintDowncast\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"SafeERC20FailedOperation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"ScriptMismatch\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePin\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"age\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxAge\",\"type\":\"uint256\"}],\"name\":\"StalePrice\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"UUPSUnauthorizedCallContext\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"slot\",\"type\":\"bytes32\"}],\"name\":\"UUPSUnsupportedProxiableUUID\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"}],\"name\":\"UnexpectedDepositState\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownDeposit\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"UnknownKeyVersion\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAccount\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ZeroAmount\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"BadDebtDetected\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Borrowed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"CollateralChecked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DebtWrittenOff\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"}],\"name\":\"DepositCredited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositEvicted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositImpaired\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositReinstated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositReleased\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"DepositRestored\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"liquidator\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"repayment\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"DepositSeized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"version\",\"type\":\"uint64\"}],\"name\":\"Initialized\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Paused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"name\":\"PayoutCreated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint64[]\",\"name\":\"collaterals\",\"type\":\"uint64[]\"}],\"name\":\"PositionsAudited\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"payer\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"}],\"name\":\"Repaid\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"Unpaused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"implementation\",\"type\":\"address\"}],\"name\":\"Upgraded\",\"type\":\"event\"},{\"stateMutability\":\"nonpayable\",\"type\":\"fallback\"},{\"inputs\":[],\"name\":\"UPGRADE_INTERFACE_VERSION\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"}],\"name\":\"auditPositions\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"borrow\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"checkCollateral\",\"outputs\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"name\":\"claimDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getDeposit\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getDepositScript\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"getPosition\",\"outputs\":[{\"components\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"badDebt\",\"type\":\"uint256\"},{\"internalType\":\"bool\",\"name\":\"liquidatable\",\"type\":\"bool\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView[]\",\"name\":\"deposits\",\"type\":\"tuple[]\"}],\"internalType\":\"structPositionView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"liquidate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPositions\",\"outputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"},{\"components\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"},{\"internalType\":\"uint256\",\"name\":\"debt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"debtLimit\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"badDebt\",\"type\":\"uint256\"},{\"internalType\":\"bool\",\"name\":\"liquidatable\",\"type\":\"bool\"},{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView[]\",\"name\":\"deposits\",\"type\":\"tuple[]\"}],\"internalType\":\"structPositionView[]\",\"name\":\"positions\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"paused\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"proxiableUUID\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"reinstateDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"releaseSmallOutput\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"maxAmount\",\"type\":\"uint256\"}],\"name\":\"repay\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"requestRelease\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"newImplementation\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"data\",\"type\":\"bytes\"}],\"name\":\"upgradeToAndCall\",\"outputs\":[],\"stateMutability\":\"payable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"bytes32\",\"name\":\"neededRole\",\"type\":\"bytes32\"}],\"name\":\"AccessControlUnauthorizedAccount\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"AlreadyMigrated\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidMerkleProof\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"feeValue\",\"type\":\"uint64\"},{\"internalType\":\"uint64\",\"name\":\"maxValue\",\"type\":\"uint64\"}],\"name\":\"InvalidMigrationFee\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutNotReissuable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutNotSettled\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"PositionLiquidatable\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"UnknownPayout\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"revertData\",\"type\":\"bytes\"}],\"name\":\"BatchItemRefused\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"successorTxid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"feeValue\",\"type\":\"uint64\"}],\"name\":\"DepositMigrated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"index\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"}],\"name\":\"PaymentAnnounced\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"externalBlockHash\",\"type\":\"bytes32\"}],\"name\":\"PayoutRefreshed\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"PayoutReissued\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"indexed\":false,\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bytes32\",\"name\":\"externalBlockHash\",\"type\":\"bytes32\"}],\"name\":\"PayoutSettled\",\"type\":\"event\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"announcePayments\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"}],\"internalType\":\"structDepositClaim[]\",\"name\":\"claims\",\"type\":\"tuple[]\"}],\"name\":\"claimDeposits\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getPayment\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"},{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint8\",\"name\":\"surplusKeyVersion\",\"type\":\"uint8\"}],\"internalType\":\"structPaymentView\",\"name\":\"payment\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"getPayout\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView\",\"name\":\"result\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPayoutCount\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"maxRepayment\",\"type\":\"uint256\"}],\"internalType\":\"structSeizure[]\",\"name\":\"seizures\",\"type\":\"tuple[]\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"}],\"name\":\"liquidateDeposits\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPayments\",\"outputs\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"bytes\",\"name\":\"transaction\",\"type\":\"bytes\"},{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint8\",\"name\":\"surplusKeyVersion\",\"type\":\"uint8\"}],\"internalType\":\"structPaymentView[]\",\"name\":\"payments\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"startIndex\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"listPayouts\",\"outputs\":[{\"components\":[{\"components\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"bytes32\",\"name\":\"txid\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"vout\",\"type\":\"uint32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"internalType\":\"uint64\",\"name\":\"value\",\"type\":\"uint64\"},{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"enumDepositState\",\"name\":\"state\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"spendable\",\"type\":\"bool\"}],\"internalType\":\"structDepositView\",\"name\":\"deposit\",\"type\":\"tuple\"},{\"internalType\":\"enumPayoutStatus\",\"name\":\"status\",\"type\":\"uint8\"},{\"internalType\":\"uint64\",\"name\":\"localHeight\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"payeeScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"payeeValue\",\"type\":\"uint64\"},{\"internalType\":\"bytes\",\"name\":\"surplusScript\",\"type\":\"bytes\"},{\"internalType\":\"uint64\",\"name\":\"surplusValue\",\"type\":\"uint64\"}],\"internalType\":\"structPayoutView[]\",\"name\":\"payouts\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint56\",\"name\":\"feeValue\",\"type\":\"uint56\"}],\"name\":\"migrateDeposit\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"},{\"internalType\":\"uint32\",\"name\":\"height\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"transactionIndex\",\"type\":\"uint32\"},{\"internalType\":\"bytes32[]\",\"name\":\"branch\",\"type\":\"bytes32[]\"}],\"name\":\"provePayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32[]\",\"name\":\"outputIds\",\"type\":\"bytes32[]\"}],\"name\":\"recordPayouts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"refreshPayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"outputId\",\"type\":\"bytes32\"}],\"name\":\"reissuePayout\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"AccessControlBadConfirmation\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"FeeRateOutOfBounds\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"ForcedPriceNotApproved\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"InvalidCustodianKey\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"NotVault\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationAlreadyScheduled\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"},{\"internalType\":\"uint256\",\"name\":\"remainingSeconds\",\"type\":\"uint256\"}],\"name\":\"OperationNotReady\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationNotScheduled\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"ParametersChanged\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint64\",\"name\":\"collateral\",\"type\":\"uint64\"}],\"name\":\"PositionHasCollateral\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"referencePrice\",\"type\":\"uint256\"}],\"name\":\"PriceChangeTooLarge\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"TooManyFeeders\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"TooManyOperations\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"vault\",\"type\":\"address\"}],\"name\":\"VaultExists\",\"type\":\"error\"},{\"inputs\":[],\"name\":\"VaultNotOpen\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"CustodianKeyAdded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"FeeRateUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"feeder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"ForcedPriceApproved\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"}],\"name\":\"InterestRateUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"indexed\":false,\"internalType\":\"bool\",\"name\":\"retired\",\"type\":\"bool\"}],\"name\":\"KeyRetirementUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"name\":\"MaxPriceChangeUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationCanceled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"OperationExecuted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint48\",\"name\":\"readyAt\",\"type\":\"uint48\"},{\"indexed\":false,\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"name\":\"OperationScheduled\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"indexed\":false,\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"ParametersUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"funder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolFunded\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"PoolWithdrawn\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint8\",\"name\":\"quorum\",\"type\":\"uint8\"}],\"name\":\"PriceQuorumUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"feeder\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"PriceReported\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"PriceUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"previousAdminRole\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"newAdminRole\",\"type\":\"bytes32\"}],\"name\":\"RoleAdminChanged\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleGranted\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"RoleRevoked\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"name\":\"TimelockUpdated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"vault\",\"type\":\"address\"}],\"name\":\"VaultCreated\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":false,\"internalType\":\"address\",\"name\":\"vault\",\"type\":\"address\"}],\"name\":\"VaultOpened\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"components\":[{\"internalType\":\"uint96\",\"name\":\"debtCeiling\",\"type\":\"uint96\"},{\"internalType\":\"uint16\",\"name\":\"targetUtilizationBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxPremiumBps\",\"type\":\"uint16\"}],\"indexed\":false,\"internalType\":\"structVaultTerms\",\"name\":\"terms\",\"type\":\"tuple\"}],\"name\":\"VaultTermsUpdated\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"DEFAULT_ADMIN_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"GUARDIAN_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PAUSER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"PRICE_FEED_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"TREASURER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"UPGRADER_ROLE\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address[]\",\"name\":\"accounts\",\"type\":\"address[]\"}],\"name\":\"addAccounts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"publicKey\",\"type\":\"bytes\"}],\"name\":\"addCustodianKey\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"approveForcedPrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"inputHash\",\"type\":\"bytes32\"}],\"name\":\"authorizeUpgrade\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"name\":\"cancelOperation\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"completeUpgrade\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"maxCount\",\"type\":\"uint256\"}],\"name\":\"countDebts\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"forcePrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"fundPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"getCustodianKey\",\"outputs\":[{\"internalType\":\"bytes\",\"name\":\"\",\"type\":\"bytes\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getFeeRate\",\"outputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getKeyVersion\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getMaxPriceChange\",\"outputs\":[{\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getParameters\",\"outputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPrice\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"},{\"internalType\":\"uint64\",\"name\":\"age\",\"type\":\"uint64\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getPriceQuorum\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"}],\"name\":\"getRoleAdmin\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"\",\"type\":\"bytes32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getTimelock\",\"outputs\":[{\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getToken\",\"outputs\":[{\"internalType\":\"contractIERC20\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getVault\",\"outputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"vault\",\"type\":\"address\"},{\"internalType\":\"bool\",\"name\":\"isOpen\",\"type\":\"bool\"},{\"internalType\":\"uint256\",\"name\":\"poolBalance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"totalDebt\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"writtenOffDebt\",\"type\":\"uint256\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"components\":[{\"internalType\":\"uint96\",\"name\":\"debtCeiling\",\"type\":\"uint96\"},{\"internalType\":\"uint16\",\"name\":\"targetUtilizationBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxPremiumBps\",\"type\":\"uint16\"}],\"internalType\":\"structVaultTerms\",\"name\":\"terms\",\"type\":\"tuple\"}],\"internalType\":\"structVaultView\",\"name\":\"\",\"type\":\"tuple\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"getVersion\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"grantRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"hasRole\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"operator\",\"type\":\"address\"},{\"internalType\":\"contractIERC20\",\"name\":\"token\",\"type\":\"address\"},{\"internalType\":\"bytes\",\"name\":\"custodianKey\",\"type\":\"bytes\"},{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"initialize\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"}],\"name\":\"isKeyRetired\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"listOperations\",\"outputs\":[{\"components\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint48\",\"name\":\"readyAt\",\"type\":\"uint48\"},{\"internalType\":\"uint48\",\"name\":\"expiresAt\",\"type\":\"uint48\"},{\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"internalType\":\"structOperation[]\",\"name\":\"operations\",\"type\":\"tuple[]\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"vault\",\"type\":\"address\"}],\"name\":\"openVault\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"pause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"payLender\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"callerConfirmation\",\"type\":\"address\"}],\"name\":\"renounceRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"expectedHash\",\"type\":\"bytes32\"},{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"replaceParameters\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes32\",\"name\":\"role\",\"type\":\"bytes32\"},{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"revokeRole\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes\",\"name\":\"input\",\"type\":\"bytes\"}],\"name\":\"scheduleOperation\",\"outputs\":[{\"internalType\":\"bytes32\",\"name\":\"operationId\",\"type\":\"bytes32\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"feeRate\",\"type\":\"uint16\"}],\"name\":\"setFeeRate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"minFeeRate\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxFeeRate\",\"type\":\"uint16\"}],\"name\":\"setFeeRateBounds\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"keyVersion\",\"type\":\"uint8\"},{\"internalType\":\"bool\",\"name\":\"retired\",\"type\":\"bool\"}],\"name\":\"setKeyRetired\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint16\",\"name\":\"maxChangeBps\",\"type\":\"uint16\"}],\"name\":\"setMaxPriceChange\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint16\",\"name\":\"loanToValueBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationThresholdBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"liquidationBonusBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"interestRateBps\",\"type\":\"uint16\"},{\"internalType\":\"uint32\",\"name\":\"maxPinAge\",\"type\":\"uint32\"},{\"internalType\":\"uint32\",\"name\":\"maxPriceAge\",\"type\":\"uint32\"},{\"internalType\":\"uint64\",\"name\":\"minDepositValue\",\"type\":\"uint64\"}],\"internalType\":\"structRiskParameters\",\"name\":\"parameters\",\"type\":\"tuple\"}],\"name\":\"setParameters\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"price\",\"type\":\"uint256\"}],\"name\":\"setPrice\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint8\",\"name\":\"quorum\",\"type\":\"uint8\"}],\"name\":\"setPriceQuorum\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint32\",\"name\":\"delay\",\"type\":\"uint32\"}],\"name\":\"setTimelock\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"components\":[{\"internalType\":\"uint96\",\"name\":\"debtCeiling\",\"type\":\"uint96\"},{\"internalType\":\"uint16\",\"name\":\"targetUtilizationBps\",\"type\":\"uint16\"},{\"internalType\":\"uint16\",\"name\":\"maxPremiumBps\",\"type\":\"uint16\"}],\"internalType\":\"structVaultTerms\",\"name\":\"terms\",\"type\":\"tuple\"}],\"name\":\"setVaultTerms\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"bytes4\",\"name\":\"interfaceId\",\"type\":\"bytes4\"}],\"name\":\"supportsInterface\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"unpause\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"updateInterestRate\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"recipient\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"amount\",\"type\":\"uint256\"}],\"name\":\"withdrawPool\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"writeOffDebt\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
 	ID:  "DolmenLend",
-	Bin: "0x60c03461013257601f613d5438819003918201601f19168301916001600160401b038311848410176101365780849260209460405283398101031261013257516001600160a01b038116808203610132575f516020613d345f395f51905f525460ff8160401c16610123576002600160401b03196001600160401b038216016100cd575b50813b156100bb57506080523060a052604051613be9908161014b823960805181613502015260a0518181816113e201526114850152f35b635c93ff2f60e11b5f5260045260245ffd5b6001600160401b0319166001600160401b039081175f516020613d345f395f51905f52556040519081527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d290602090a15f610083565b63f92ee8a960e01b5f5260045ffd5b5f80fd5b634e487b7160e01b5f52604160045260245ffdfe6080604052600436101561004f575b3461004b5761004361001f36611f6b565b61002c6040519182611f4a565b368152365f60208301375f602036830101526134f7565b602081519101f35b5f80fd5b5f5f3560e01c806316c1973914611d3b5780631d48359914611cfa57806322867d7814611c1f578063383a185214611b0457806347f3985e146116fe5780634b82529b146116655780634f1ef2861461143657806352d1902d146113cf5780635c975abb1461138d578063613f3b5614610bef5780637a86983f14610bb75780638606c38314610a805780638b6521d0146108af578063ad3cb1cc14610863578063bdbc2893146104c3578063c2ae8c18146102f05763c5ebeaec14610115575061000e565b346102ed5760203660031901126102ed576004356101316131ac565b6101396127be565b3382526004602052604082207f936d0a8691c1e40bde3fc1ebca6e8daf841f80768bba037dc679b60ef96c010e6101d161017233612863565b926101ab61017f826123ed565b8681019081101590815f19910218025f191880926101a66001600160401b03881683612cc1565b61268a565b604080518681526001600160401b03909516602086015284015233929081906060820190565b0390a280156102de5781546040516370a0823160e01b81523060048201526001600160a01b039091169190602081602481865afa9081156102d357849161029d575b5080821161028557506040519063a9059cbb60e01b84523360045260245260208360448180865af1906001845114821615610265575b5015610253575080f35b635274afe760e01b8252600452602490fd5b600182151661027d5750813b15153d1516165f610249565b3d84823e3d90fd5b63a17e11d560e01b8452600491909152602452604482fd5b90506020813d6020116102cb575b816102b860209383611f4a565b810103126102c757515f610213565b8380fd5b3d91506102ab565b6040513d86823e3d90fd5b631f2a200560e01b8252600482fd5b80fd5b50346102ed5760203660031901126102ed5760043561030d6131ac565b6103156133ee565b61031e816129b3565b5060078110156104af5780600361033592146121e0565b6103478161034281612a41565b612203565b808252600560205260408220805460018060a01b038116905f90825f52600460205260405f209260ff845460201c16156104a1575b602060ff8554821c1614610430575b5050836103bb6103a560ff855460201c166001860161204f565b819391549060031b91821b915f19901b19161790565b905560ff825460201c169060ff821461041c5750815464ff000000001916600190910160201b64ff0000000016179055546001600160a01b03167fc3e8e74c266ef36c2f0b83e1e05dfce30489bbf7508716b82c652ad9ead650608380a380f35b634e487b7160e01b81526011600452602490fd5b61049a91925061044e66ffffffffffffff5f9460c01c16858361387f565b90805f52600460205260405f2090610469836001840161204f565b90549060031b1c907f7e98e62ba0b7edfd0ef8ff958b69bb043fe3aa7aa5936703bc8beba1618fc5715f80a3612c21565b5f8061038b565b6104aa81613808565b61037c565b634e487b7160e01b83526021600452602483fd5b50346102ed5760803660031901126102ed576004359060ff82169182810361004b57602435926044359163ffffffff83169081840361004b576064356001600160401b03811161085f5761051b903690600401611eb0565b949093610526612780565b61052e6133ee565b610536612013565b90630409572560e31b825288600483015284602483015261010082604481610b7c5afa6101003d141615610853576020820194855160048110156107c8571561083d575081519460408301918251956001600160401b0387169666ffffffffffffff8811610825575f898152600560205260409020546001600160a01b03168061080f5750604051906105c882611edd565b3382528d602083019063ffffffff60e01b9060e01b16815266ffffffffffffff604084019216825260608301908582528b5f52600560205260405f209360018060a01b039060018060a01b03905116166001600160601b0360a01b855416178455519183549066ffffffffffffff60c01b905160c01b169160ff60f81b905160f81b169263ffffffff60a01b9063ffffffff60a01b9060401c16169060018060a01b0316171717905560205f816106846060890151943361252e565b604051918183925191829101835e8101838152039060025afa15610804575f51036107ee57805f52600b60205260ff60405f2054166107dc57505160048110156107c857600163ffffffff60e08501511691036107b657505060c0810151156107a75763ffffffff60a06064925b015116818110610792575050957fcaf2883a9db2991eb3e44c80db13bcefa37d6aa79d37c6a6a70edb5bb8dc3751839261078f9798610741856001600160401b0360015460801c168410612298565b6040805194855263ffffffff9190911660208501526001600160401b0391909116908301523391606090a361077533612863565b3386526004602052610789604087206123ed565b91612d31565b80f35b6322c53f1f60e01b5f5260045260245260445ffd5b63ffffffff60a06006926106f2565b63b6b4226360e01b5f5260045260245ffd5b634e487b7160e01b5f52602160045260245ffd5b6346dd0e5b60e01b5f5260045260245ffd5b633c2d404560e21b5f523360045260245260445ffd5b6040513d5f823e3d90fd5b89633850f4f760e11b5f5260045260245260445ffd5b876306dfcc6560e41b5f52603860045260245260445ffd5b8963d8e9295160e01b5f5260045260245260445ffd5b3d5f6040513e3d604051fd5b8580fd5b50346102ed57806003193601126102ed576108ab604051610885604082611f4a565b60058152640352e302e360dc1b6020820152604051918291602083526020830190611e8c565b0390f35b50346102ed5760403660031901126102ed57600435906024356009548381039081111502908180821091180218916108e683611ffc565b916108f46040519384611f4a565b83835261090084611ffc565b602084019490601f190136863761091681611ffc565b926109246040519485611f4a565b818452601f1961093383611ffc565b01835b818110610a5f575050825b8281106109f15750505060405193849360408501906040865251809152606085019190835b8181106109cf575050508381036020850152825190818152602081016020808460051b840101950193915b83831061099e5786860387f35b9193955091936020806109bd600193601f198682030187528951611df9565b97019301930190928695949293610991565b82516001600160a01b0316845287965060209384019390920191600101610966565b80610a0b610a06600193859a9798999a61225b565b612268565b838060a01b0391549060031b1c16610a23828a61206c565b52610a3e828060a01b03610a37838b61206c565b5116612080565b610a48828961206c565b52610a53818861206c565b50019594939295610941565b602090610a6f9895969798611fbc565b82828a010152019695949396610936565b50346102ed5760203660031901126102ed57600435906001600160401b0382116102ed57366023830112156102ed578160040135906001600160401b0382116102ed573660248360051b850101116102ed5781600201908160021161041c57610b01610aeb83611ffc565b92610af96040519485611f4a565b808452611ffc565b6020830190601f1901368237825160011015610ba3578360408401526020610b288461205f565b52815b84811015610b7657600581901b868101602401356001600160a01b0381168103610b72579060606001600160401b03610b6660019594612863565b16918701015201610b2b565b8480fd5b507fc1ff4e0ce2c8d512d385009fa946100422d20cc93afd706c30e4a7357b190ea491925160051b90a180f35b634e487b7160e01b5f52603260045260245ffd5b50346102ed5760203660031901126102ed57610bd1612013565b50610100610be060043561248d565b610bed6040518092611d89565bf35b50346102ed5760603660031901126102ed576024356004356044356001600160401b0381116102c757610c26903690600401611eb0565b929091610c316131ac565b610c3961320e565b600563ffffffff60015460401c1604610c506133ee565b6001546040805163b4fff64560e01b815291901c63ffffffff166004820152602081602481610b7c5afa5f9181611351575b506112ee575b50508085526005602052604085209260405193610ca485611edd565b5490610ce860018060a01b03831680875263ffffffff60e01b8460401b166020880152604087019366ffffffffffffff8160c01c16855260f81c6060880152612863565b95610cf2846129b3565b979060078110156112da57806001610d0a92146121e0565b86516001600160a01b0316895260046020526040892097610d2a896123ed565b98610d4761ffff60015460101c166001600160401b0385166135cb565b808b11156112c35750610d7c92610d6966ffffffffffffff93610d7393612c21565b828751169061221d565b9451168861327a565b9790958087116112ac57509085856040610dba8c610d9e85610e1399986121d3565b8c516001600160a01b031682526004602052929020829061268a565b8951604080519485526001600160401b038916602086015284019190915233926001600160a01b03909116907f50578bcd0c2b88b6a3d9e760dc96f42379104e6dae84a2f3f0ad560405871e9490606090a43691611f86565b94610e1d8661397d565b8651901561129a5750825f52600660205260405f20906003545f198101908111611286575f5460a01c61ffff168061128057506005905b835460889190911b60ff60881b16604884901b70ffffffffffffffff000000000000000000164360081b68ffffffffffffffff001671ffffffffffffffffffffffffffffffffffff199093169290921760051761ffff60d01b1916919091171760d09190911b61ffff60d01b161782559295869390610ed1612013565b60015b15610eeb575b505f610ee58961371b565b90610ed4565b602081015160048110156107c8571580611269575b610eda578998505f6020604051610f1681611f2f565b828152015260208101805160048110156107c857600114908115611253575b519060048210156107c85715611241575063ffffffff6080820151169060405191631900987360e01b835260048301525f82602481610b7c5afa918215610804575f926111c0575b50602082915160405190610f9082611f2f565b815201526001840155805191600284016001600160401b0384116110cb578693610fba8254613345565b601f8111611161575b506020601f82116001146110ea57918161106494925f516020613bbd5f395f51905f5296945f916110df575b508160011b915f199060031b1c19161790555b6001600160401b0361104860075497875f52600560205266ffffffffffffff61103d8160405f205460c01c16925492858460481c169061221d565b9160901c169061221d565b91816040519586958a8752608060208801526080870190611e8c565b931660408501521660608301520390a2600160401b8110156110cb5761078f946110b7936110a36103a58460016001600160401b039601600755612280565b9055519116906001600160a01b031661337d565b8254309033906001600160a01b03166126ee565b634e487b7160e01b5f52604160045260245ffd5b90508401518e610fef565b601f19821690835f52805f20915f5b8181106111465750925f516020613bbd5f395f51905f529694926001928261106498961061112e575b5050811b019055611002565b8601515f1960f88460031b161c191690558e80611122565b8288015184558b9850600190930192602092830192016110f9565b81811115610fc357909180939495505f5260205f20601f830160051c90602084106111b8575b899695949392601f0160051c82900391015f5b8281106111a8575050610fc3565b5f818301558a975060010161119a565b5f9150611187565b91503d805f843e6111d18184611f4a565b82019160408184031261004b578051906020810151906001600160401b03821161004b57019280601f8501121561004b5783519361120e85611f6b565b9161121c6040519384611f4a565b8583526020868301011161004b57845f92602096878094018483015e01015291610f7d565b635e75247960e01b5f5260045260245ffd5b8091505160048110156107c85760021490610f35565b50975f52600c60205260405f205497881515610f00565b90610e54565b634e487b7160e01b5f52601160045260245ffd5b633e95cb7560e01b5f5260045260245ffd5b631f317fa160e21b8a526004879052602452604489fd5b6301f7d11160e21b8c5260048b905260245260448bfd5b634e487b7160e01b8a52602160045260248afd5b6001600160401b03169042821161134257611309908261225b565b90151580611339575b61131c5780610c88565b6113279042906121d3565b63b7e92b5560e01b5f5260045260245ffd5b50428111611312565b633987887560e21b5f5260045ffd5b9091506020813d602011611385575b8161136d60209383611f4a565b8101031261004b5761137e906127aa565b905f610c82565b3d9150611360565b50346102ed57806003193601126102ed57602060ff7fcd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f0330054166040519015158152f35b50346102ed57806003193601126102ed577f00000000000000000000000000000000000000000000000000000000000000006001600160a01b031630036114275760206040515f516020613b9d5f395f51905f528152f35b63703e46dd60e11b8152600490fd5b604036600319011261004b5761144a611d73565b6024356001600160401b03811161004b573660238201121561004b5761147a903690602481600401359101611f86565b906001600160a01b037f000000000000000000000000000000000000000000000000000000000000000016308114908115611643575b506116345761150f6114c136611f6b565b6114ce6040519182611f4a565b3681526020810190365f83375f602036830101525190206040519063e805072560e01b602083015260248201526024815261150a604482611f4a565b6134f7565b506040516352d1902d60e01b81526001600160a01b0382169290602081600481875afa5f9181611600575b506115525783634c9c8ce360e01b5f5260045260245ffd5b805f516020613b9d5f395f51905f528592036115ee5750823b156115dc575f516020613b9d5f395f51905f5280546001600160a01b031916821790557fbc7cd75a20ee27fd9adebab32041f755214dbc6bffa90cc0225b39da2e5c2d3b5f80a28051156115c4576115c291613b10565b005b5050346115cd57005b63b398979f60e01b5f5260045ffd5b634c9c8ce360e01b5f5260045260245ffd5b632a87526960e21b5f5260045260245ffd5b9091506020813d60201161162c575b8161161c60209383611f4a565b8101031261004b5751908561153a565b3d915061160f565b63703e46dd60e11b5f5260045ffd5b5f516020613b9d5f395f51905f52546001600160a01b031614159050836114b0565b3461004b57602036600319011261004b576020611680611d73565b61168981612863565b9060018060a01b0316805f52600483527f07a83e864616c7519d975eef539d942e8fc54565c83ed9957e5139fad56aaad66116ea6116c960405f206123ed565b604080516001600160401b0387168152602081019290925290918291820190565b0390a26001600160401b0360405191168152f35b3461004b57608036600319011261004b57611717611d73565b61171f611e7c565b906044359160643563ffffffff81169384820361004b5761173e6131ac565b6001600160a01b038416938415611af5576001600160401b0360015460801c166117666133ee565b61176e612013565b90630409572560e31b825283600483015287602483015261010082604481610b7c5afa6101003d141615610853576020820197885160048110156107c85715611adf575081519760408301908151976001600160401b0389169866ffffffffffffff8a11611ac7575f8c8152600560205260409020546001600160a01b031680611ab157506040518c929161180282611edd565b8c825260e08a901b6001600160e01b031916602080840191825266ffffffffffffff92909216604080850191825260ff861660608087018281525f998a5260058752838a2097519551945190519490931c63ffffffff60a01b166001600160a01b03959095169490941760c09290921b66ffffffffffffff60c01b169190911760f89290921b6001600160f81b031916919091179093558801519193919290919082906118af908b61252e565b604051918183925191829101835e8101838152039060025afa15610804575f5103611a9b57805f52600b60205260ff60405f2054166107dc57505160048110156107c857600163ffffffff60e08601511691036107b65750906001600160401b0361191f92511681811015612d06565b60c081015115611a8c5763ffffffff60a06064925b015116818110610792575050845f52600460205260405f20809160ff825460201c1615611a7e575b85602060ff8454821c1614611a13575b50506119866103a560ff89935460201c166001850161204f565b905560ff815460201c169360ff8514611286576119e0611a0e9260017fcaf2883a9db2991eb3e44c80db13bcefa37d6aa79d37c6a6a70edb5bb8dc3751970164ff0000000082549160201b169064ff000000001916179055565b6040519384938491604091949363ffffffff6001600160401b03926060860197865216602085015216910152565b0390a3005b611a769282611a27611a2c948b33146131e6565b61387f565b865f52600460205260405f20611a45826001830161204f565b90549060031b1c887f7e98e62ba0b7edfd0ef8ff958b69bb043fe3aa7aa5936703bc8beba1618fc5715f80a3612c21565b80878561196c565b611a8781613808565b61195c565b63ffffffff60a0600692611934565b89633c2d404560e21b5f5260045260245260445ffd5b8c633850f4f760e11b5f5260045260245260445ffd5b896306dfcc6560e41b5f52603860045260245260445ffd5b8463d8e9295160e01b5f5260045260245260445ffd5b63bfcf3c0b60e01b5f5260045ffd5b3461004b57604036600319011261004b576004356024356001600160401b03811161004b57611b37903690600401611eb0565b90611b40612780565b611b486127be565b611b5133612863565b92611b5b816129b3565b5f8381526005602052604090208054929691926001600160a01b0316338103611c0d5750335f52600460205260405f209260078810156107c8576115c29760018103611be657509166ffffffffffffff611bc792611bbc611bcd9587612c21565b5460c01c169061221d565b916123ed565b91611be16001600160401b03831684612cc1565b612d31565b611bcd93949250611bfb9150600381146121e0565b611c088461034281612a41565b6123ed565b6376f35bdf60e11b5f5260045260245ffd5b3461004b57604036600319011261004b57611c38611d73565b602435908115611ceb576001600160a01b03165f818152600460205260409020909190611c64816123ed565b918215611cd85760606115c29492611cb1611caa8487807fe62a777dbd48d3912f68a1b9445813ee02bc3ac18b97dc129ca462cc77bb641b9710911802871880976121d3565b809261268a565b604051903382528560208301526040820152a25f54309033906001600160a01b03166126ee565b8363079a95db60e11b5f5260045260245ffd5b631f2a200560e01b5f5260045ffd5b3461004b57604036600319011261004b576108ab611d27611d19611d73565b611d21611e7c565b9061252e565b604051918291602083526020830190611e8c565b3461004b57602036600319011261004b576108ab611d5f611d5a611d73565b612080565b604051918291602083526020830190611df9565b600435906001600160a01b038216820361004b57565b805182526020810151602083015263ffffffff604082015116604083015260018060a01b0360608201511660608301526001600160401b03608082015116608083015260ff60a08201511660a083015260c081015160078110156107c85760c083015260e0908101511515910152565b602060e060a060c08501936001600160401b0381511686528381015184870152604081015160408701526060810151606087015260808101511515608087015201519360c060a08201528451809452019201905f5b818110611e5b5750505090565b909192602061010082611e716001948851611d89565b019401929101611e4e565b6024359060ff8216820361004b57565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b9181601f8401121561004b578235916001600160401b03831161004b576020838186019501011161004b57565b608081019081106001600160401b038211176110cb57604052565b61010081019081106001600160401b038211176110cb57604052565b602081019081106001600160401b038211176110cb57604052565b604081019081106001600160401b038211176110cb57604052565b90601f801991011681019081106001600160401b038211176110cb57604052565b6001600160401b0381116110cb57601f01601f191660200190565b929192611f9282611f6b565b91611fa06040519384611f4a565b82948184528183011161004b578281602093845f960137010152565b6040519060c082018281106001600160401b038211176110cb57604052606060a0835f81525f60208201525f60408201525f838201525f60808201520152565b6001600160401b0381116110cb5760051b60200190565b6040519061202082611ef8565b5f60e0838281528260208201528260408201528260608201528260808201528260a08201528260c08201520152565b610100821015610ba35701905f90565b805115610ba35760200190565b8051821015610ba35760209160051b010190565b90612089611fbc565b9160018060a01b03165f52600460205260405f2060ff815460201c16926001600160401b036120b885846122b2565b501681526120c5826123ed565b602082019081526120e76001600160401b0383511661ffff60015416906135cb565b604083015261210281516001600160401b0384511690612450565b6060830152516121266001600160401b0383511661ffff60015460101c16906135cb565b10608082015261213584611ffc565b936121436040519586611f4a565b808552612152601f1991611ffc565b015f5b8181106121b657505060a0810193845260015f9201915b8451518110156121b057806121a98161219661218a6001958861204f565b90549060031b1c61248d565b8851906121a3838361206c565b5261206c565b500161216c565b50925050565b6020906121c4959495612013565b82828901015201939293612155565b9190820391821161128657565b156121e85750565b6329d78b3b60e21b5f5260078110156107c85760045260245ffd5b1561220b5750565b630128276f60e31b5f5260045260245ffd5b906001600160401b03809116911603906001600160401b03821161128657565b8115612247570490565b634e487b7160e01b5f52601260045260245ffd5b9190820180921161128657565b600954811015610ba35760095f5260205f2001905f90565b600754811015610ba35760075f5260205f2001905f90565b156122a05750565b631909581760e21b5f5260045260245ffd5b919060ff169182156123d25760018101926040516303a56daf60e51b81523060048201528460248201528160448201526006606482015260405f608483610b7c5afa60403d1416156123ca57505f5193602051949285151590816123bb575b50612326575b50506001600160401b03169190565b905f915b8183106123375750612317565b90919492600184871c1615801561239b575b6123915761238260019161235d888561204f565b90549060031b1c5f52600560205266ffffffffffffff60405f205460c01c169061225b565b9381871b18955b01919061232a565b9294600190612389565b506123b56123a9878461204f565b90549060031b1c612a41565b15612349565b60ff91505460281c165f612311565b3d5f823e3d90fd5b505f91508190565b8181029291811591840414171561128657565b61010101546001600160801b038116801561244a5761242f6001600160401b03612428612447948261241d613562565b9160801c169061221d565b16826123da565b600164496cebb8005f1983010401901515029061225b565b90565b50505f90565b90612467906001600160601b0360025416906123da565b612710908181029181830414901517156112865764e8d4a5100090048103908111150290565b612495612013565b5061249f816129b3565b505f8281526005602052604090205463ffffffff60a082901c811663ffffffff19851617939291906124d084612a41565b93604051956124de87611ef8565b81875260208701521660408501526001600160a01b038116606085015260c081901c66ffffffffffffff16608085015260f81c60a084015260078110156107c85760c0830152151560e082015290565b9060405191602083019046825230604085015260018060a01b0316606084015260ff8216928360808201526080815261256860a082611f4a565b519020916003548110156126785750600354811015610ba35760035f5260205f2001604051905f9080549061259c82613345565b80855291600181169081156126525750600114612612575b50506125d0602093836125cb5f9587950382611f4a565b6135f4565b604051918183925191829101835e8101838152039060025afa15610804575f5160405190600160f51b6020830152602282015260228152612447604282611f4a565b5f908152602081209092505b81831061263857505081016020908101906125d0906125b4565b60018160209294939454838588010152019101919061261e565b60ff191660208681019190915292151560051b8501830193506125d09291506125b49050565b630682b14f60e41b5f5260045260245ffd5b6001600160801b0382116126d6576101016126a3613562565b9101916001600160801b0383549116916001600160401b0360801b9060801b16906001600160401b0360c01b1617179055565b506306dfcc6560e41b5f52608060045260245260445ffd5b6040516323b872dd60e01b5f9081526001600160a01b039384166004529290931660245260449390935260209060648180865af19060015f511482161561275f575b6040525f6060521561273f5750565b635274afe760e01b5f9081526001600160a01b0391909116600452602490fd5b90600181151661277757823b15153d15161690612730565b503d5f823e3d90fd5b335f5260046020526001600160801b0361010160405f200154166127a057565b6127a86131ac565b565b51906001600160401b038216820361004b57565b6127c66133ee565b6001546040805163b4fff64560e01b815291901c63ffffffff166004820152602081602481610b7c5afa5f9181612827575b506128005750565b6001600160401b03164281116113425780151580612820575b61131c5750565b505f612819565b9091506020813d60201161285b575b8161284360209383611f4a565b8101031261004b57612854906127aa565b905f6127f8565b3d9150612836565b63ffffffff60018060a01b038216805f52600460205260405f209261289184549460ff8660201c16906122b2565b9390941683036128a2575b50505090565b90929193835f52600460205260405f209263ffffffff84541686189263ffffffff8088161663ffffffff198654161785555f5b84811c8015612985576001161561298057855463ffffffff16811c6001161561294257612905816001880161204f565b90549060031b1c877f8e9e9ec9a9955ad2d73436bf98dae0a111631b78c00029b9f4973d4c9073cdd45f80a35b5f198114611286576001016128d5565b61294f816001880161204f565b90549060031b1c877faa83d2ae73881a41861f0a604955dcd924aa035814217fa96b67ea157d20883a5f80a3612932565b612932565b5050935093509316612999575b808061289c565b6129ad906001600160401b0383169061337d565b5f612992565b5f818152600560205260409020546001600160a01b03166129d682821515612298565b5f52600460205260405f20906129ec81836136ce565b928391612a1c5750505f52600660205260ff60405f2054169160078310156107c8578215612a1657565b60039250565b549093925063ffffffff16831c6001161515905015612a3b5760029190565b60019190565b905f915b805f52600c60205260405f205490811590818092612c19575b612ae157612a6b9061371b565b938015612aca575b8094602081015160048110156107c85715908115612ab3575b5081612aab575b50612aa35715612a4557505f9150565b506001925050565b90505f612a93565b6006915060a063ffffffff9101511610155f612a8c565b50602084015160048110156107c857600114612a73565b92935050506040805191612af58284611f4a565b60018352601f198201366020850137612b0d8361205f565b5260608151612b1b81611f14565b525f80835160051b835194634178e3bb60e01b8652602060048701526020820190602487015e8160448287010152601f801991011660440184610b7c5afa15612777573d601f1981016020843e8201601f1901808252612b7a81611f14565b8281525f905f93610200815111612c03575051906020825160051b8301019160208101915b838310612baf5750505050501590565b825163ffffffff8160601c1660646006821091108260a81c16600183600b1a181717612bea576001600160401b0316019184905b0191612b9f565b50919484906001601f198489030160061c1b1795612be3565b5160011c63bb27a8e960e01b5f5260045260245ffd5b508415612a5e565b60ff815460201c1691821561128657600160ff612cb1945f1901612c5c81869064ff0000000082549160201b169064ff000000001916179055565b169263ffffffff80825484871b199082808216891c881b9187891b1916161716161663ffffffff198254161781550190612caa6103a5612c9c858561204f565b90549060031b1c928461204f565b905561204f565b8154905f199060031b1b19169055565b908115612d0257612ce190612cd461320e565b61ffff60015416906135cb565b90818111612ced575050565b630cf6a8cf60e11b5f5260045260245260445ffd5b5050565b15612d0f575050565b906001600160401b0380926364799a9d60e11b5f52166004521660245260445ffd5b9391845f52600560205266ffffffffffffff60405f205460c01c166103e881106131945750604080516001600160401b039390931683526020830191909152612da5939291859133917fbe2ad30f6e024facb295fd3e4fa0b97f9ec47a3a460321cd31d7f2927e24e8419190a33691611f86565b91612daf8361397d565b8351901561129a5750815f52600660205260405f20916003545f198101908111611286575f5460a01c61ffff168061318f575060055b84544360081b68ffffffffffffffff00167fffffffff0000ffffffffffffffff0000000000000000000000000000000000009091161760889290921b60ff60881b169190911760d09190911b61ffff60d01b16176004178355918290612e49612013565b60015b15612e63575b505f612e5d8561371b565b90612e4c565b602081015160048110156107c8571580613178575b612e525790919293505f6020604051612e9081611f2f565b828152015260208101805160048110156107c857600114908115613162575b519060048210156107c85715611241575063ffffffff6080820151169060405191631900987360e01b835260048301525f82602481610b7c5afa918215610804575f926130e1575b50602082915160405190612f0a82611f2f565b815201526001820155835193600282016001600160401b0386116110cb57612f328154613345565b95601f8711613092575b849596505f949394506020601f821160011461301c5791815f516020613bbd5f395f51905f529492612fde945f91613011575b508160011b915f199060031b1c19161790555b612fbc60075495855f52600560205266ffffffffffffff61103d8160405f205460c01c169254926001600160401b038460481c169061221d565b6001600160401b03604051938493888552608060208601526080850190611e8c565b911660408301525f60608301520390a2600160401b8110156110cb576103a581600161300d9301600755612280565b9055565b90508301515f612f6f565b601f19821690835f52805f20915f5b818110613077575092612fde9492600192825f516020613bbd5f395f51905f5298961061305f575b5050811b019055612f82565b8501515f1960f88460031b161c191690555f80613053565b8287015184558997506001909301926020928301920161302b565b80871115612f3c57815f5260205f20601f820160051c90602083106130d9575b810197601f0160051c035f5b8181106130cc575050612f3c565b5f898201556001016130be565b5f91506130b2565b91503d805f843e6130f28184611f4a565b82019160408184031261004b578051906020810151906001600160401b03821161004b57019280601f8501121561004b5783519361312f85611f6b565b9161313d6040519384611f4a565b8583526020868301011161004b57845f92602096878094018483015e01015291612ef7565b8091505160048110156107c85760021490612eaf565b50935f52600c60205260405f205493841515612e78565b612de5565b6364799a9d60e11b5f526004526103e860245260445ffd5b60ff7fcd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f0330054166131d757565b63d93c066560e01b5f5260045ffd5b156131ee5750565b631524eaa160e21b5f9081526001600160a01b0391909116600452602490fd5b6002546001600160601b0361322e65ffffffffffff8360601c16426121d3565b911615159081613264575b63ffffffff60015460601c16911561324f575050565b6304e61d6960e31b5f5260045260245260445ffd5b60015460601c63ffffffff168111159150613239565b90915f916001600160601b03600254169361271085029480860461271014901517156112865761ffff60015460201c166127100194856127101161128657856305f5e10002956305f5e100870403611286576132df816001600160401b0384166123da565b86156133335760016132f4885f19840161223d565b0190151502958684106133075750505050565b8396506124479495509061332761332c926001600160401b0394956123da565b61223d565b169061221d565b634e487b715f5260126020526024601cfd5b90600182811c92168015613373575b602083101461335f57565b634e487b7160e01b5f52602260045260245ffd5b91607f1691613354565b6001600160a01b03165f81815260046020526040902090916133a7916133a2906123ed565b612450565b806133b0575050565b60207f5b10f3e7864ee186745f5a6d22683eae47b2b416f3dbe9859ccfd7249fac749f91604051908152a2565b519063ffffffff8216820361004b57565b60405163c8c4b43d60e01b815260a081600481610b7c5afa908115610804575f91613459575b506001600160401b03606061342c92015116426121d3565b63ffffffff60015460401c1690818111613444575050565b63a489d7f160e01b5f5260045260245260445ffd5b905060a0813d60a0116134ef575b8161347460a09383611f4a565b8101031261004b576040519060a082018281106001600160401b038211176110cb5761342c926134e260806001600160401b03946060946040526134b7816133dd565b845260208101516020850152604081015160408501526134d88582016127aa565b85850152016127aa565b6080820152925050613414565b3d9150613467565b5f80916020815191017f00000000000000000000000000000000000000000000000000000000000000005af4903d1561355a573d9161353583611f6b565b926135436040519485611f4a565b83523d5f602085013e5b6127a85750602081519101fd5b60609161354d565b61359a6002546001600160401b0361359061ffff60015460301c1661358a8460d01c426121d3565b906123da565b9160901c1661225b565b6001600160401b0381116135b4576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffd5b64e8d4a51000916135eb6135f0926001600160601b0360025416906123da565b6123da565b0490565b906021825114613680575f602091604051838101918252838152613619604082611f4a565b604051918291518091835e8101838152039060025afa156108045761244760475f5160206040519485926504100904454160d51b838501526026840152601160fb1b60468401528051918291018484015e81015f838201520301601f198101835282611f4a565b60016043612447926020604051958692600160fd1b83850152602184015261752160f01b60418401528051918291018484015e8101602b60fa1b838201520301601e19810184520182611f4a565b915f925f92600160ff835460201c1692015b8285106136ec57505050565b909193826136fa828461204f565b90549060031b1c14613711576001019391906136e0565b6001955093505050565b613723612013565b5060405190631e1df87360e31b8252600482015261010081602481610b7c5afa908115610804575f91613754575090565b9050610100813d8211613800575b816137706101009383611f4a565b8101031261004b576040519061378582611ef8565b805182526020810151600481101561004b5760208301526137a8604082016127aa565b6040830152606081015160608301526137c3608082016133dd565b60808301526137d460a082016133dd565b60a083015260c0810151801515810361004b5760c08301526137f89060e0016133dd565b60e082015290565b3d9150613762565b6001600160a01b03165f818152600a602052604090205460ff1661387c57805f52600a60205260405f20600160ff19825416179055600954600160401b8110156110cb5780600161385c9201600955612268565b81546001600160a01b0360039290921b91821b191692901b919091179055565b50565b9092919260018060a01b038216805f5260046020526138a060405f206123ed565b6138c56001600160401b036138b486612863565b1661ffff60015460101c16906135cb565b109160209586935f9360018401945b6020811061390457505050505050602084146138fa575b506127a89060208414156131e6565b92506127a86138eb565b845463ffffffff16811c60011661395d575b613920818761204f565b90549060031b1c5f52600560205266ffffffffffffff60405f205460c01c16848110613950575b506001016138d4565b9099509250886001613947565b81331461397257821561391657955085613916565b985050505050505050565b8051906020810191825161ffff60f01b81169060028310613af0575b5060168214613ad95760228214613aad5760178214613a6e5750508051601981149283613a1c575b50826139f5575b50816139d2575090565b8091505160181015610ba357603801516001600160f81b031916602b60fa1b1490565b90915060171015610ba35760378101516001600160f81b031916601160fb1b14905f6139c8565b519092506001600160e81b031981169060038410613a4f575b506001600160e81b031916621daa4560ea1b14915f6139c1565b6001600160e81b03196003858103901b81901b9091161690505f613a35565b6001600160f01b031916612a4560f21b14925082613a8b57505090565b90915060161015610ba357603601516001600160f81b031916608760f81b1490565b6001600160f01b031916600160f51b811493509150508115613acd575090565b61028960f51b14919050565b6001600160f01b031916600560f21b149392505050565b6001600160f01b0319600284900360031b81901b9091161690505f613999565b905f8091602081519101845af48080613b89575b15613b445750506040513d81523d5f602083013e60203d82010160405290565b15613b6957639996b31560e01b5f9081526001600160a01b0391909116600452602490fd5b3d15613b7a576040513d5f823e3d90fd5b63d6bda27560e01b5f5260045ffd5b503d151580613b245750813b1515613b2456fe360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc4e9dabaad8870e263e40fc5b17527edd67442d64cf66a69de35e61696936b76aa164736f6c6343000825000af0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00",
+	Bin: "0x60c03461013257601f61420238819003918201601f19168301916001600160401b038311848410176101365780849260209460405283398101031261013257516001600160a01b038116808203610132575f5160206141e25f395f51905f525460ff8160401c16610123576002600160401b03196001600160401b038216016100cd575b50813b156100bb57506080523060a052604051614097908161014b8239608051816139b0015260a05181818161150501526115a80152f35b635c93ff2f60e11b5f5260045260245ffd5b6001600160401b0319166001600160401b039081175f5160206141e25f395f51905f52556040519081527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d290602090a15f610083565b63f92ee8a960e01b5f5260045ffd5b5f80fd5b634e487b7160e01b5f52604160045260245ffdfe6080604052600436101561004f575b3461004b5761004361001f3661208e565b61002c604051918261206d565b368152365f60208301375f602036830101526139a5565b602081519101f35b5f80fd5b5f5f3560e01c806316c1973914611e5e5780631d48359914611e1d57806322867d7814611d42578063383a185214611c2757806347f3985e146118215780634b82529b146117885780634f1ef2861461155957806352d1902d146114f25780635c975abb146114b0578063613f3b5614610cc85780637a86983f14610c905780638606c38314610b595780638b6521d014610988578063ad3cb1cc1461093c578063bdbc28931461059c578063c2ae8c18146103c95763c5ebeaec14610115575061000e565b346103c65760203660031901126103c6576004356101316134f4565b610139612b06565b33825260046020526040822061014e33612bab565b61015782612534565b8381019081101590815f19910218025f19189161017d6001600160401b03831684613009565b610101810160ff815460c01c1660038110156103b25791849160026101a894146103a1575b506127d1565b83549160ff8360d01c168061038d575b610318575b604080518581526001600160401b0393909316602084015282015233907f936d0a8691c1e40bde3fc1ebca6e8daf841f80768bba037dc679b60ef96c010e90606090a28115610309576040516370a0823160e01b81523060048201526001600160a01b03919091169190602081602481865afa9081156102fe5784916102c8575b508082116102b057506040519063a9059cbb60e01b84523360045260245260208360448180865af1906001845114821615610290575b501561027e575080f35b635274afe760e01b8252600452602490fd5b60018215166102a85750813b15153d1516165f610274565b3d84823e3d90fd5b63a17e11d560e01b8452600491909152602452604482fd5b90506020813d6020116102f6575b816102e36020938361206d565b810103126102f257515f61023e565b8380fd5b3d91506102d6565b6040513d86823e3d90fd5b631f2a200560e01b8352600483fd5b61035d60275464496cebb8006103566001600160601b0383169261034c6001600160401b03610345613a10565b1685612521565b9060601c906122f6565b049061237e565b6001600160601b0360265416908181116103785750506101bd565b639b8508a360e01b8752600452602452604485fd5b506001600160601b036026541615156101b8565b805460ff60c01b191690555f6101a2565b634e487b7160e01b87526021600452602487fd5b80fd5b50346103c65760203660031901126103c6576004356103e66134f4565b6103ee61389c565b6103f781612cfb565b5060078110156105885780600361040e9214612303565b6104208161041b81612d89565b612326565b808252600560205260408220805460018060a01b038116905f90825f52600460205260405f209260ff845460201c161561057a575b602060ff8554821c1614610509575b50508361049461047e60ff855460201c1660018601612172565b819391549060031b91821b915f19901b19161790565b905560ff825460201c169060ff82146104f55750815464ff000000001916600190910160201b64ff0000000016179055546001600160a01b03167fc3e8e74c266ef36c2f0b83e1e05dfce30489bbf7508716b82c652ad9ead650608380a380f35b634e487b7160e01b81526011600452602490fd5b61057391925061052766ffffffffffffff5f9460c01c168583613d2d565b90805f52600460205260405f20906105428360018401612172565b90549060031b1c907f7e98e62ba0b7edfd0ef8ff958b69bb043fe3aa7aa5936703bc8beba1618fc5715f80a3612f69565b5f80610464565b61058381613cb6565b610455565b634e487b7160e01b83526021600452602483fd5b50346103c65760803660031901126103c6576004359060ff82169182810361004b57602435926044359163ffffffff83169081840361004b576064356001600160401b038111610938576105f4903690600401611fd3565b9490936105ff612aca565b61060761389c565b61060f612136565b90630409572560e31b825288600483015284602483015261010082604481610b7c5afa6101003d14161561092c576020820194855160048110156108a15715610916575081519460408301918251956001600160401b0387169666ffffffffffffff88116108fe575f898152600560205260409020546001600160a01b0316806108e85750604051906106a182612000565b3382528d602083019063ffffffff60e01b9060e01b16815266ffffffffffffff604084019216825260608301908582528b5f52600560205260405f209360018060a01b039060018060a01b03905116166001600160601b0360a01b855416178455519183549066ffffffffffffff60c01b905160c01b169160ff60f81b905160f81b169263ffffffff60a01b9063ffffffff60a01b9060401c16169060018060a01b0316171717905560205f8161075d60608901519433612675565b604051918183925191829101835e8101838152039060025afa156108dd575f51036108c757805f52600b60205260ff60405f2054166108b557505160048110156108a157600163ffffffff60e085015116910361088f57505060c0810151156108805763ffffffff60a06064925b01511681811061086b575050957fcaf2883a9db2991eb3e44c80db13bcefa37d6aa79d37c6a6a70edb5bb8dc37518392610868979861081a856001600160401b0360015460801c1684106123bb565b6040805194855263ffffffff9190911660208501526001600160401b0391909116908301523391606090a361084e33612bab565b338652600460205261086260408720612534565b91613079565b80f35b6322c53f1f60e01b5f5260045260245260445ffd5b63ffffffff60a06006926107cb565b63b6b4226360e01b5f5260045260245ffd5b634e487b7160e01b5f52602160045260245ffd5b6346dd0e5b60e01b5f5260045260245ffd5b633c2d404560e21b5f523360045260245260445ffd5b6040513d5f823e3d90fd5b89633850f4f760e11b5f5260045260245260445ffd5b876306dfcc6560e41b5f52603860045260245260445ffd5b8963d8e9295160e01b5f5260045260245260445ffd5b3d5f6040513e3d604051fd5b8580fd5b50346103c657806003193601126103c65761098460405161095e60408261206d565b60058152640352e302e360dc1b6020820152604051918291602083526020830190611faf565b0390f35b50346103c65760403660031901126103c657600435906024356009548381039081111502908180821091180218916109bf8361211f565b916109cd604051938461206d565b8383526109d98461211f565b602084019490601f19013686376109ef8161211f565b926109fd604051948561206d565b818452601f19610a0c8361211f565b01835b818110610b38575050825b828110610aca5750505060405193849360408501906040865251809152606085019190835b818110610aa8575050508381036020850152825190818152602081016020808460051b840101950193915b838310610a775786860387f35b919395509193602080610a96600193601f198682030187528951611f1c565b97019301930190928695949293610a6a565b82516001600160a01b0316845287965060209384019390920191600101610a3f565b80610ae4610adf600193859a9798999a61237e565b61238b565b838060a01b0391549060031b1c16610afc828a61218f565b52610b17828060a01b03610b10838b61218f565b51166121a3565b610b21828961218f565b52610b2c818861218f565b50019594939295610a1a565b602090610b4898959697986120df565b82828a010152019695949396610a0f565b50346103c65760203660031901126103c657600435906001600160401b0382116103c657366023830112156103c6578160040135906001600160401b0382116103c6573660248360051b850101116103c6578160020190816002116104f557610bda610bc48361211f565b92610bd2604051948561206d565b80845261211f565b6020830190601f1901368237825160011015610c7c578360408401526020610c0184612182565b52815b84811015610c4f57600581901b868101602401356001600160a01b0381168103610c4b579060606001600160401b03610c3f60019594612bab565b16918701015201610c04565b8480fd5b507fc1ff4e0ce2c8d512d385009fa946100422d20cc93afd706c30e4a7357b190ea491925160051b90a180f35b634e487b7160e01b5f52603260045260245ffd5b50346103c65760203660031901126103c657610caa612136565b50610100610cb96004356125d4565b610cc66040518092611eac565bf35b50346103c65760603660031901126103c6576024356004356044356001600160401b0381116102f257610cff903690600401611fd3565b610d0a9391936134f4565b610d12613556565b600563ffffffff60015460401c1604610d2961389c565b6001546040805163b4fff64560e01b815291901c63ffffffff166004820152602081602481610b7c5afa5f9181611474575b50611411575b50508285526005602052604085209060405191610d7d83612000565b5494610dc160018060a01b03871680855263ffffffff60e01b8860401b166020860152604085019766ffffffffffffff8160c01c16895260f81c6060860152612bab565b90610dcb86612cfb565b929060078110156113fd57806001610de39214612303565b84516001600160a01b0316895260046020526040892092610e0384612534565b93610e2061ffff60015460101c166001600160401b038516613a79565b808611156113e65750610e5592610e4266ffffffffffffff93610e4c93612f69565b828b511690612340565b985116836135c2565b9290958087116113cf575090610e6e86610ee8936122f6565b9360018060a01b038651168a526004602052610e8d8560408c206127d1565b8551604080518981526001600160401b038c16602082015290810187905233918a916001600160a01b03909116907f50578bcd0c2b88b6a3d9e760dc96f42379104e6dae84a2f3f0ad560405871e9490606090a436916120a9565b95610ef287613e2b565b875190156113bd5750855f52600660205260405f20916003545f1981019081116113a9575f5460a01c61ffff16806113a357506005905b845460889190911b60ff60881b16604884901b70ffffffffffffffff000000000000000000164360081b68ffffffffffffffff001671ffffffffffffffffffffffffffffffffffff199093169290921760051761ffff60d01b1916919091171760d09190911b61ffff60d01b161783559596879690610fa6612136565b60015b15610fc0575b505f610fba8a613bc9565b90610fa9565b602081015160048110156108a157158061138c575b610faf578a99505f6020604051610feb81612052565b828152015260208101805160048110156108a157600114908115611376575b519060048210156108a15715611364575063ffffffff6080820151169060405191631900987360e01b835260048301525f82602481610b7c5afa9182156108dd575f926112e3575b5060208291516040519061106582612052565b815201526001850155805191600285016001600160401b0384116111ee57899361108f825461368d565b601f8111611284575b506020601f821160011461120d57918161113994925f51602061406b5f395f51905f5296945f91611202575b508160011b915f199060031b1c19161790555b6001600160401b0361111d60075498875f52600560205266ffffffffffffff6111128160405f205460c01c16925492858460481c1690612340565b9160901c1690612340565b91816040519586958b8752608060208801526080870190611faf565b931660408501521660608301520390a2600160401b8210156111ee576108689561116f61047e84600161118e96016007556123a3565b905583516001600160401b0391909116906001600160a01b03166136c5565b1515806111c9575b6111b0575b508254309033906001600160a01b0316612a38565b516111c3906001600160a01b0316613725565b8361119b565b5080516001600160a01b03168452600460209081526040852054901c60ff1615611196565b634e487b7160e01b5f52604160045260245ffd5b90508401518f6110c4565b601f19821690835f52805f20915f5b8181106112695750925f51602061406b5f395f51905f5296949260019282611139989610611251575b5050811b0190556110d7565b8601515f1960f88460031b161c191690558f80611245565b8288015184558e98506001909301926020928301920161121c565b8181111561109857909180939495505f5260205f20601f830160051c90602084106112db575b8c9695949392601f0160051c82900391015f5b8281106112cb575050611098565b5f818301558d97506001016112bd565b5f91506112aa565b91503d805f843e6112f4818461206d565b82019160408184031261004b578051906020810151906001600160401b03821161004b57019280601f8501121561004b578351936113318561208e565b9161133f604051938461206d565b8583526020868301011161004b57845f92602096878094018483015e01015291611052565b635e75247960e01b5f5260045260245ffd5b8091505160048110156108a1576002149061100a565b50985f52600c60205260405f205498891515610fd5565b90610f29565b634e487b7160e01b5f52601160045260245ffd5b633e95cb7560e01b5f5260045260245ffd5b631f317fa160e21b8a526004879052602452604489fd5b6301f7d11160e21b8c52600486905260245260448bfd5b634e487b7160e01b8a52602160045260248afd5b6001600160401b0316904282116114655761142c908261237e565b9015158061145c575b61143f5780610d61565b61144a9042906122f6565b63b7e92b5560e01b5f5260045260245ffd5b50428111611435565b633987887560e21b5f5260045ffd5b9091506020813d6020116114a8575b816114906020938361206d565b8101031261004b576114a190612af2565b905f610d5b565b3d9150611483565b50346103c657806003193601126103c657602060ff7fcd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f0330054166040519015158152f35b50346103c657806003193601126103c6577f00000000000000000000000000000000000000000000000000000000000000006001600160a01b0316300361154a5760206040515f51602061404b5f395f51905f528152f35b63703e46dd60e11b8152600490fd5b604036600319011261004b5761156d611e96565b6024356001600160401b03811161004b573660238201121561004b5761159d9036906024816004013591016120a9565b906001600160a01b037f000000000000000000000000000000000000000000000000000000000000000016308114908115611766575b50611757576116326115e43661208e565b6115f1604051918261206d565b3681526020810190365f83375f602036830101525190206040519063e805072560e01b602083015260248201526024815261162d60448261206d565b6139a5565b506040516352d1902d60e01b81526001600160a01b0382169290602081600481875afa5f9181611723575b506116755783634c9c8ce360e01b5f5260045260245ffd5b805f51602061404b5f395f51905f528592036117115750823b156116ff575f51602061404b5f395f51905f5280546001600160a01b031916821790557fbc7cd75a20ee27fd9adebab32041f755214dbc6bffa90cc0225b39da2e5c2d3b5f80a28051156116e7576116e591613fbe565b005b5050346116f057005b63b398979f60e01b5f5260045ffd5b634c9c8ce360e01b5f5260045260245ffd5b632a87526960e21b5f5260045260245ffd5b9091506020813d60201161174f575b8161173f6020938361206d565b8101031261004b5751908561165d565b3d9150611732565b63703e46dd60e11b5f5260045ffd5b5f51602061404b5f395f51905f52546001600160a01b031614159050836115d3565b3461004b57602036600319011261004b5760206117a3611e96565b6117ac81612bab565b9060018060a01b0316805f52600483527f07a83e864616c7519d975eef539d942e8fc54565c83ed9957e5139fad56aaad661180d6117ec60405f20612534565b604080516001600160401b0387168152602081019290925290918291820190565b0390a26001600160401b0360405191168152f35b3461004b57608036600319011261004b5761183a611e96565b611842611f9f565b906044359160643563ffffffff81169384820361004b576118616134f4565b6001600160a01b038416938415611c18576001600160401b0360015460801c1661188961389c565b611891612136565b90630409572560e31b825283600483015287602483015261010082604481610b7c5afa6101003d14161561092c576020820197885160048110156108a15715611c02575081519760408301908151976001600160401b0389169866ffffffffffffff8a11611bea575f8c8152600560205260409020546001600160a01b031680611bd457506040518c929161192582612000565b8c825260e08a901b6001600160e01b031916602080840191825266ffffffffffffff92909216604080850191825260ff861660608087018281525f998a5260058752838a2097519551945190519490931c63ffffffff60a01b166001600160a01b03959095169490941760c09290921b66ffffffffffffff60c01b169190911760f89290921b6001600160f81b031916919091179093558801519193919290919082906119d2908b612675565b604051918183925191829101835e8101838152039060025afa156108dd575f5103611bbe57805f52600b60205260ff60405f2054166108b557505160048110156108a157600163ffffffff60e086015116910361088f5750906001600160401b03611a429251168181101561304e565b60c081015115611baf5763ffffffff60a06064925b01511681811061086b575050845f52600460205260405f20809160ff825460201c1615611ba1575b85602060ff8454821c1614611b36575b5050611aa961047e60ff89935460201c1660018501612172565b905560ff815460201c169360ff85146113a957611b03611b319260017fcaf2883a9db2991eb3e44c80db13bcefa37d6aa79d37c6a6a70edb5bb8dc3751970164ff0000000082549160201b169064ff000000001916179055565b6040519384938491604091949363ffffffff6001600160401b03926060860197865216602085015216910152565b0390a3005b611b999282611b4a611b4f948b331461352e565b613d2d565b865f52600460205260405f20611b688260018301612172565b90549060031b1c887f7e98e62ba0b7edfd0ef8ff958b69bb043fe3aa7aa5936703bc8beba1618fc5715f80a3612f69565b808785611a8f565b611baa81613cb6565b611a7f565b63ffffffff60a0600692611a57565b89633c2d404560e21b5f5260045260245260445ffd5b8c633850f4f760e11b5f5260045260245260445ffd5b896306dfcc6560e41b5f52603860045260245260445ffd5b8463d8e9295160e01b5f5260045260245260445ffd5b63bfcf3c0b60e01b5f5260045ffd5b3461004b57604036600319011261004b576004356024356001600160401b03811161004b57611c5a903690600401611fd3565b90611c63612aca565b611c6b612b06565b611c7433612bab565b92611c7e81612cfb565b5f8381526005602052604090208054929691926001600160a01b0316338103611d305750335f52600460205260405f209260078810156108a1576116e59760018103611d0957509166ffffffffffffff611cea92611cdf611cf09587612f69565b5460c01c1690612340565b91612534565b91611d046001600160401b03831684613009565b613079565b611cf093949250611d1e915060038114612303565b611d2b8461041b81612d89565b612534565b6376f35bdf60e11b5f5260045260245ffd5b3461004b57604036600319011261004b57611d5b611e96565b602435908115611e0e576001600160a01b03165f818152600460205260409020909190611d8781612534565b918215611dfb5760606116e59492611dd4611dcd8487807fe62a777dbd48d3912f68a1b9445813ee02bc3ac18b97dc129ca462cc77bb641b9710911802871880976122f6565b80926127d1565b604051903382528560208301526040820152a25f54309033906001600160a01b0316612a38565b8363079a95db60e11b5f5260045260245ffd5b631f2a200560e01b5f5260045ffd5b3461004b57604036600319011261004b57610984611e4a611e3c611e96565b611e44611f9f565b90612675565b604051918291602083526020830190611faf565b3461004b57602036600319011261004b57610984611e82611e7d611e96565b6121a3565b604051918291602083526020830190611f1c565b600435906001600160a01b038216820361004b57565b805182526020810151602083015263ffffffff604082015116604083015260018060a01b0360608201511660608301526001600160401b03608082015116608083015260ff60a08201511660a083015260c081015160078110156108a15760c083015260e0908101511515910152565b602060e060a060c08501936001600160401b0381511686528381015184870152604081015160408701526060810151606087015260808101511515608087015201519360c060a08201528451809452019201905f5b818110611f7e5750505090565b909192602061010082611f946001948851611eac565b019401929101611f71565b6024359060ff8216820361004b57565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b9181601f8401121561004b578235916001600160401b03831161004b576020838186019501011161004b57565b608081019081106001600160401b038211176111ee57604052565b61010081019081106001600160401b038211176111ee57604052565b602081019081106001600160401b038211176111ee57604052565b604081019081106001600160401b038211176111ee57604052565b90601f801991011681019081106001600160401b038211176111ee57604052565b6001600160401b0381116111ee57601f01601f191660200190565b9291926120b58261208e565b916120c3604051938461206d565b82948184528183011161004b578281602093845f960137010152565b6040519060c082018281106001600160401b038211176111ee57604052606060a0835f81525f60208201525f60408201525f838201525f60808201520152565b6001600160401b0381116111ee5760051b60200190565b604051906121438261201b565b5f60e0838281528260208201528260408201528260608201528260808201528260a08201528260c08201520152565b610100821015610c7c5701905f90565b805115610c7c5760200190565b8051821015610c7c5760209160051b010190565b906121ac6120df565b9160018060a01b03165f52600460205260405f2060ff815460201c16926001600160401b036121db85846123f9565b501681526121e882612534565b6020820190815261220a6001600160401b0383511661ffff6001541690613a79565b604083015261222581516001600160401b0384511690612597565b6060830152516122496001600160401b0383511661ffff60015460101c1690613a79565b1060808201526122588461211f565b93612266604051958661206d565b808552612275601f199161211f565b015f5b8181106122d957505060a0810193845260015f9201915b8451518110156122d357806122cc816122b96122ad60019588612172565b90549060031b1c6125d4565b8851906122c6838361218f565b5261218f565b500161228f565b50925050565b6020906122e7959495612136565b82828901015201939293612278565b919082039182116113a957565b1561230b5750565b6329d78b3b60e21b5f5260078110156108a15760045260245ffd5b1561232e5750565b630128276f60e31b5f5260045260245ffd5b906001600160401b03809116911603906001600160401b0382116113a957565b811561236a570490565b634e487b7160e01b5f52601260045260245ffd5b919082018092116113a957565b600954811015610c7c5760095f5260205f2001905f90565b600754811015610c7c5760075f5260205f2001905f90565b156123c35750565b631909581760e21b5f5260045260245ffd5b9060038110156108a157815460ff60c01b191660c09190911b60ff60c01b16179055565b919060ff169182156125195760018101926040516303a56daf60e51b81523060048201528460248201528160448201526006606482015260405f608483610b7c5afa60403d14161561251157505f519360205194928515159081612502575b5061246d575b50506001600160401b03169190565b905f915b81831061247e575061245e565b90919492600184871c161580156124e2575b6124d8576124c96001916124a48885612172565b90549060031b1c5f52600560205266ffffffffffffff60405f205460c01c169061237e565b9381871b18955b019190612471565b92946001906124d0565b506124fc6124f08784612172565b90549060031b1c612d89565b15612490565b60ff91505460281c165f612458565b3d5f823e3d90fd5b505f91508190565b818102929181159184041417156113a957565b61010101546001600160801b0381168015612591576125766001600160401b0361256f61258e9482612564613a10565b9160801c1690612340565b1682612521565b600164496cebb8005f1983010401901515029061237e565b90565b50505f90565b906125ae906001600160601b036002541690612521565b612710908181029181830414901517156113a95764e8d4a5100090048103908111150290565b6125dc612136565b506125e681612cfb565b505f8281526005602052604090205463ffffffff60a082901c811663ffffffff198516179392919061261784612d89565b93604051956126258761201b565b81875260208701521660408501526001600160a01b038116606085015260c081901c66ffffffffffffff16608085015260f81c60a084015260078110156108a15760c0830152151560e082015290565b9060405191602083019046825230604085015260018060a01b0316606084015260ff821692836080820152608081526126af60a08261206d565b519020916003548110156127bf5750600354811015610c7c5760035f5260205f2001604051905f908054906126e38261368d565b80855291600181169081156127995750600114612759575b5050612717602093836127125f958795038261206d565b613aa2565b604051918183925191829101835e8101838152039060025afa156108dd575f5160405190600160f51b602083015260228201526022815261258e60428261206d565b5f908152602081209092505b81831061277f5750508101602090810190612717906126fb565b600181602092949394548385880101520191019190612765565b60ff191660208681019190915292151560051b8501830193506127179291506126fb9050565b630682b14f60e41b5f5260045260245ffd5b60ff5f5460d01c169081612a17575b81612954575b6001600160801b03831161293c576101016127ff613a10565b9101926001600160801b0384549116916001600160401b0360801b9060801b16906001600160401b0360c01b16171782556128375750565b60275481546001600160601b0382169160601c906001600160801b038116828460ff612870608086901c6001600160401b031685612521565b9460c01c1660038110156108a157600114612913575b50506128969061289c939461237e565b9261237e565b906001600160601b0381116128fc576001600160a01b0382116128e457916001916001600160601b036128e29416906001600160601b03199060601b16176027556123d5565b565b506306dfcc6560e41b5f5260a060045260245260445ffd5b6306dfcc6560e41b5f52606060045260245260445ffd5b8291955061289c94508361292d61289694612933936122f6565b966122f6565b93819250612886565b826306dfcc6560e41b5f52608060045260245260445ffd5b6027546001600160601b0381169060601c81816101018501938454906001600160801b0382169060ff6129936001600160401b038560801c1684612521565b9360c01c1660038110156108a1576001146129f6575b505050506001600160601b0381116128fc576001600160a01b0382116128e457915f916001600160601b036129f19416906001600160601b03199060601b16176027556123d5565b6127e6565b612a0792939550612a0d94506122f6565b926122f6565b905f8080806129a9565b905060ff61010182015460c01c1660038110156108a15760021415906127e0565b6040516323b872dd60e01b5f9081526001600160a01b039384166004529290931660245260449390935260209060648180865af19060015f5114821615612aa9575b6040525f60605215612a895750565b635274afe760e01b5f9081526001600160a01b0391909116600452602490fd5b906001811516612ac157823b15153d15161690612a7a565b503d5f823e3d90fd5b335f5260046020526001600160801b0361010160405f20015416612aea57565b6128e26134f4565b51906001600160401b038216820361004b57565b612b0e61389c565b6001546040805163b4fff64560e01b815291901c63ffffffff166004820152602081602481610b7c5afa5f9181612b6f575b50612b485750565b6001600160401b03164281116114655780151580612b68575b61143f5750565b505f612b61565b9091506020813d602011612ba3575b81612b8b6020938361206d565b8101031261004b57612b9c90612af2565b905f612b40565b3d9150612b7e565b63ffffffff60018060a01b038216805f52600460205260405f2092612bd984549460ff8660201c16906123f9565b939094168303612bea575b50505090565b90929193835f52600460205260405f209263ffffffff84541686189263ffffffff8088161663ffffffff198654161785555f5b84811c8015612ccd5760011615612cc857855463ffffffff16811c60011615612c8a57612c4d8160018801612172565b90549060031b1c877f8e9e9ec9a9955ad2d73436bf98dae0a111631b78c00029b9f4973d4c9073cdd45f80a35b5f1981146113a957600101612c1d565b612c978160018801612172565b90549060031b1c877faa83d2ae73881a41861f0a604955dcd924aa035814217fa96b67ea157d20883a5f80a3612c7a565b612c7a565b5050935093509316612ce1575b8080612be4565b612cf5906001600160401b038316906136c5565b5f612cda565b5f818152600560205260409020546001600160a01b0316612d1e828215156123bb565b5f52600460205260405f2090612d348183613b7c565b928391612d645750505f52600660205260ff60405f2054169160078310156108a1578215612d5e57565b60039250565b549093925063ffffffff16831c6001161515905015612d835760029190565b60019190565b905f915b805f52600c60205260405f205490811590818092612f61575b612e2957612db390613bc9565b938015612e12575b8094602081015160048110156108a15715908115612dfb575b5081612df3575b50612deb5715612d8d57505f9150565b506001925050565b90505f612ddb565b6006915060a063ffffffff9101511610155f612dd4565b50602084015160048110156108a157600114612dbb565b92935050506040805191612e3d828461206d565b60018352601f198201366020850137612e5583612182565b5260608151612e6381612037565b525f80835160051b835194634178e3bb60e01b8652602060048701526020820190602487015e8160448287010152601f801991011660440184610b7c5afa15612ac1573d601f1981016020843e8201601f1901808252612ec281612037565b8281525f905f93610200815111612f4b575051906020825160051b8301019160208101915b838310612ef75750505050501590565b825163ffffffff8160601c1660646006821091108260a81c16600183600b1a181717612f32576001600160401b0316019184905b0191612ee7565b50919484906001601f198489030160061c1b1795612f2b565b5160011c63bb27a8e960e01b5f5260045260245ffd5b508415612da6565b60ff815460201c169182156113a957600160ff612ff9945f1901612fa481869064ff0000000082549160201b169064ff000000001916179055565b169263ffffffff80825484871b199082808216891c881b9187891b1916161716161663ffffffff198254161781550190612ff261047e612fe48585612172565b90549060031b1c9284612172565b9055612172565b8154905f199060031b1b19169055565b90811561304a576130299061301c613556565b61ffff6001541690613a79565b90818111613035575050565b630cf6a8cf60e11b5f5260045260245260445ffd5b5050565b15613057575050565b906001600160401b0380926364799a9d60e11b5f52166004521660245260445ffd5b9391845f52600560205266ffffffffffffff60405f205460c01c166103e881106134dc5750604080516001600160401b0393909316835260208301919091526130ed939291859133917fbe2ad30f6e024facb295fd3e4fa0b97f9ec47a3a460321cd31d7f2927e24e8419190a336916120a9565b916130f783613e2b565b835190156113bd5750815f52600660205260405f20916003545f1981019081116113a9575f5460a01c61ffff16806134d7575060055b84544360081b68ffffffffffffffff00167fffffffff0000ffffffffffffffff0000000000000000000000000000000000009091161760889290921b60ff60881b169190911760d09190911b61ffff60d01b16176004178355918290613191612136565b60015b156131ab575b505f6131a585613bc9565b90613194565b602081015160048110156108a15715806134c0575b61319a5790919293505f60206040516131d881612052565b828152015260208101805160048110156108a1576001149081156134aa575b519060048210156108a15715611364575063ffffffff6080820151169060405191631900987360e01b835260048301525f82602481610b7c5afa9182156108dd575f92613429575b5060208291516040519061325282612052565b815201526001820155835193600282016001600160401b0386116111ee5761327a815461368d565b95601f87116133da575b849596505f949394506020601f82116001146133645791815f51602061406b5f395f51905f529492613326945f91613359575b508160011b915f199060031b1c19161790555b61330460075495855f52600560205266ffffffffffffff6111128160405f205460c01c169254926001600160401b038460481c1690612340565b6001600160401b03604051938493888552608060208601526080850190611faf565b911660408301525f60608301520390a2600160401b8110156111ee5761047e81600161335593016007556123a3565b9055565b90508301515f6132b7565b601f19821690835f52805f20915f5b8181106133bf5750926133269492600192825f51602061406b5f395f51905f529896106133a7575b5050811b0190556132ca565b8501515f1960f88460031b161c191690555f8061339b565b82870151845589975060019093019260209283019201613373565b8087111561328457815f5260205f20601f820160051c9060208310613421575b810197601f0160051c035f5b818110613414575050613284565b5f89820155600101613406565b5f91506133fa565b91503d805f843e61343a818461206d565b82019160408184031261004b578051906020810151906001600160401b03821161004b57019280601f8501121561004b578351936134778561208e565b91613485604051938461206d565b8583526020868301011161004b57845f92602096878094018483015e0101529161323f565b8091505160048110156108a157600214906131f7565b50935f52600c60205260405f2054938415156131c0565b61312d565b6364799a9d60e11b5f526004526103e860245260445ffd5b60ff7fcd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f03300541661351f57565b63d93c066560e01b5f5260045ffd5b156135365750565b631524eaa160e21b5f9081526001600160a01b0391909116600452602490fd5b6002546001600160601b0361357665ffffffffffff8360601c16426122f6565b9116151590816135ac575b63ffffffff60015460601c169115613597575050565b6304e61d6960e31b5f5260045260245260445ffd5b60015460601c63ffffffff168111159150613581565b90915f916001600160601b03600254169361271085029480860461271014901517156113a95761ffff60015460201c16612710019485612710116113a957856305f5e10002956305f5e1008704036113a957613627816001600160401b038416612521565b861561367b57600161363c885f198401612360565b01901515029586841061364f5750505050565b83965061258e9495509061366f613674926001600160401b039495612521565b612360565b1690612340565b634e487b715f5260126020526024601cfd5b90600182811c921680156136bb575b60208310146136a757565b634e487b7160e01b5f52602260045260245ffd5b91607f169161369c565b6001600160a01b03165f81815260046020526040902090916136ef916136ea90612534565b612597565b806136f8575050565b60207f5b10f3e7864ee186745f5a6d22683eae47b2b416f3dbe9859ccfd7249fac749f91604051908152a2565b6001600160a01b03165f818152600460205260408120905460d01c60ff16158015613875575b8015613857575b61304a5761375f81612534565b90602754906001600160601b0382169160601c8290610101819301938454906001600160801b0382169060ff6137a16001600160401b038560801c1684612521565b9360c01c1660038110156108a15760011461383c575b505050506001600160601b0381116128fc576001600160a01b0382116128e45760026020937f5ddcac8848e9572051be3abf16d4794d20963f2c8926bb72d83237034f8be40695936001600160601b036138249416906001600160601b03199060601b16176027556123d5565b6138308160285461237e565b602855604051908152a2565b612a079293955061384d94506122f6565b905f8080806137b7565b5060ff61010182015460c01c1660038110156108a157600214613752565b506001600160801b03610101820154161561374b565b519063ffffffff8216820361004b57565b60405163c8c4b43d60e01b815260a081600481610b7c5afa9081156108dd575f91613907575b506001600160401b0360606138da92015116426122f6565b63ffffffff60015460401c16908181116138f2575050565b63a489d7f160e01b5f5260045260245260445ffd5b905060a0813d60a01161399d575b8161392260a0938361206d565b8101031261004b576040519060a082018281106001600160401b038211176111ee576138da9261399060806001600160401b03946060946040526139658161388b565b84526020810151602085015260408101516040850152613986858201612af2565b8585015201612af2565b60808201529250506138c2565b3d9150613915565b5f80916020815191017f00000000000000000000000000000000000000000000000000000000000000005af4903d15613a08573d916139e38361208e565b926139f1604051948561206d565b83523d5f602085013e5b6128e25750602081519101fd5b6060916139fb565b613a486002546001600160401b03613a3e61ffff60015460301c16613a388460d01c426122f6565b90612521565b9160901c1661237e565b6001600160401b038111613a62576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffd5b64e8d4a5100091613a99613a9e926001600160601b036002541690612521565b612521565b0490565b906021825114613b2e575f602091604051838101918252838152613ac760408261206d565b604051918291518091835e8101838152039060025afa156108dd5761258e60475f5160206040519485926504100904454160d51b838501526026840152601160fb1b60468401528051918291018484015e81015f838201520301601f19810183528261206d565b6001604361258e926020604051958692600160fd1b83850152602184015261752160f01b60418401528051918291018484015e8101602b60fa1b838201520301601e1981018452018261206d565b915f925f92600160ff835460201c1692015b828510613b9a57505050565b90919382613ba88284612172565b90549060031b1c14613bbf57600101939190613b8e565b6001955093505050565b613bd1612136565b5060405190631e1df87360e31b8252600482015261010081602481610b7c5afa9081156108dd575f91613c02575090565b9050610100813d8211613cae575b81613c1e610100938361206d565b8101031261004b5760405190613c338261201b565b805182526020810151600481101561004b576020830152613c5660408201612af2565b604083015260608101516060830152613c716080820161388b565b6080830152613c8260a0820161388b565b60a083015260c0810151801515810361004b5760c0830152613ca69060e00161388b565b60e082015290565b3d9150613c10565b6001600160a01b03165f818152600a602052604090205460ff16613d2a57805f52600a60205260405f20600160ff19825416179055600954600160401b8110156111ee57806001613d0a920160095561238b565b81546001600160a01b0360039290921b91821b191692901b919091179055565b50565b9092919260018060a01b038216805f526004602052613d4e60405f20612534565b613d736001600160401b03613d6286612bab565b1661ffff60015460101c1690613a79565b109160209586935f9360018401945b60208110613db25750505050505060208414613da8575b506128e290602084141561352e565b92506128e2613d99565b845463ffffffff16811c600116613e0b575b613dce8187612172565b90549060031b1c5f52600560205266ffffffffffffff60405f205460c01c16848110613dfe575b50600101613d82565b9099509250886001613df5565b813314613e20578215613dc457955085613dc4565b985050505050505050565b8051906020810191825161ffff60f01b81169060028310613f9e575b5060168214613f875760228214613f5b5760178214613f1c5750508051601981149283613eca575b5082613ea3575b5081613e80575090565b8091505160181015610c7c57603801516001600160f81b031916602b60fa1b1490565b90915060171015610c7c5760378101516001600160f81b031916601160fb1b14905f613e76565b519092506001600160e81b031981169060038410613efd575b506001600160e81b031916621daa4560ea1b14915f613e6f565b6001600160e81b03196003858103901b81901b9091161690505f613ee3565b6001600160f01b031916612a4560f21b14925082613f3957505090565b90915060161015610c7c57603601516001600160f81b031916608760f81b1490565b6001600160f01b031916600160f51b811493509150508115613f7b575090565b61028960f51b14919050565b6001600160f01b031916600560f21b149392505050565b6001600160f01b0319600284900360031b81901b9091161690505f613e47565b905f8091602081519101845af48080614037575b15613ff25750506040513d81523d5f602083013e60203d82010160405290565b1561401757639996b31560e01b5f9081526001600160a01b0391909116600452602490fd5b3d15614028576040513d5f823e3d90fd5b63d6bda27560e01b5f5260045ffd5b503d151580613fd25750813b1515613fd256fe360894a13ba1a3210667c828492db98dca3e2076cc3735a920a3ca505d382bbc4e9dabaad8870e263e40fc5b17527edd67442d64cf66a69de35e61696936b76aa164736f6c6343000825000af0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00",
 }
 
 // DolmenLend is an auto generated Go binding around an Ethereum contract.
@@ -828,6 +846,28 @@ func (dolmenLend *DolmenLend) TryPackCompleteUpgrade() ([]byte, error) {
 	return dolmenLend.abi.Pack("completeUpgrade")
 }
 
+// PackCountDebts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd6b685e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function countDebts(uint256 maxCount) returns()
+func (dolmenLend *DolmenLend) PackCountDebts(maxCount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("countDebts", maxCount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackCountDebts is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xbd6b685e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function countDebts(uint256 maxCount) returns()
+func (dolmenLend *DolmenLend) TryPackCountDebts(maxCount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("countDebts", maxCount)
+}
+
 // PackForcePrice is the Go binding used to pack the parameters required for calling
 // the contract method with ID 0x4ccd4cbf.  This method will panic if any
 // invalid/nil inputs are passed.
@@ -1097,7 +1137,7 @@ func (dolmenLend *DolmenLend) UnpackGetMaxPriceChange(data []byte) (uint16, erro
 // the contract method with ID 0xa5ea11da.  This method will panic if any
 // invalid/nil inputs are passed.
 //
-// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters)
 func (dolmenLend *DolmenLend) PackGetParameters() []byte {
 	enc, err := dolmenLend.abi.Pack("getParameters")
 	if err != nil {
@@ -1110,7 +1150,7 @@ func (dolmenLend *DolmenLend) PackGetParameters() []byte {
 // the contract method with ID 0xa5ea11da.  This method will return an error
 // if any inputs are invalid/nil.
 //
-// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters)
 func (dolmenLend *DolmenLend) TryPackGetParameters() ([]byte, error) {
 	return dolmenLend.abi.Pack("getParameters")
 }
@@ -1118,7 +1158,7 @@ func (dolmenLend *DolmenLend) TryPackGetParameters() ([]byte, error) {
 // UnpackGetParameters is the Go binding that unpacks the parameters returned
 // from invoking the contract method with ID 0xa5ea11da.
 //
-// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64))
+// Solidity: function getParameters() view returns((uint16,uint16,uint16,uint16,uint32,uint32,uint64) parameters)
 func (dolmenLend *DolmenLend) UnpackGetParameters(data []byte) (RiskParameters, error) {
 	out, err := dolmenLend.abi.Unpack("getParameters", data)
 	if err != nil {
@@ -1449,6 +1489,41 @@ func (dolmenLend *DolmenLend) UnpackGetToken(data []byte) (common.Address, error
 		return *new(common.Address), err
 	}
 	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackGetVault is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8d928af8.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function getVault() view returns((address,bool,uint256,uint256,uint256,uint16,(uint96,uint16,uint16)))
+func (dolmenLend *DolmenLend) PackGetVault() []byte {
+	enc, err := dolmenLend.abi.Pack("getVault")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackGetVault is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x8d928af8.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function getVault() view returns((address,bool,uint256,uint256,uint256,uint16,(uint96,uint16,uint16)))
+func (dolmenLend *DolmenLend) TryPackGetVault() ([]byte, error) {
+	return dolmenLend.abi.Pack("getVault")
+}
+
+// UnpackGetVault is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x8d928af8.
+//
+// Solidity: function getVault() view returns((address,bool,uint256,uint256,uint256,uint16,(uint96,uint16,uint16)))
+func (dolmenLend *DolmenLend) UnpackGetVault(data []byte) (VaultView, error) {
+	out, err := dolmenLend.abi.Unpack("getVault", data)
+	if err != nil {
+		return *new(VaultView), err
+	}
+	out0 := *abi.ConvertType(out[0], new(VaultView)).(*VaultView)
 	return out0, nil
 }
 
@@ -1816,6 +1891,28 @@ func (dolmenLend *DolmenLend) TryPackMigrateDeposit(outputId [32]byte, feeValue 
 	return dolmenLend.abi.Pack("migrateDeposit", outputId, feeValue)
 }
 
+// PackOpenVault is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x318e7028.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function openVault(address vault) returns()
+func (dolmenLend *DolmenLend) PackOpenVault(vault common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("openVault", vault)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackOpenVault is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x318e7028.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function openVault(address vault) returns()
+func (dolmenLend *DolmenLend) TryPackOpenVault(vault common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("openVault", vault)
+}
+
 // PackPause is the Go binding used to pack the parameters required for calling
 // the contract method with ID 0x8456cb59.  This method will panic if any
 // invalid/nil inputs are passed.
@@ -1871,6 +1968,28 @@ func (dolmenLend *DolmenLend) UnpackPaused(data []byte) (bool, error) {
 	}
 	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
 	return out0, nil
+}
+
+// PackPayLender is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01069642.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function payLender(address recipient, uint256 amount) returns()
+func (dolmenLend *DolmenLend) PackPayLender(recipient common.Address, amount *big.Int) []byte {
+	enc, err := dolmenLend.abi.Pack("payLender", recipient, amount)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPayLender is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01069642.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function payLender(address recipient, uint256 amount) returns()
+func (dolmenLend *DolmenLend) TryPackPayLender(recipient common.Address, amount *big.Int) ([]byte, error) {
+	return dolmenLend.abi.Pack("payLender", recipient, amount)
 }
 
 // PackProvePayout is the Go binding used to pack the parameters required for calling
@@ -2361,6 +2480,28 @@ func (dolmenLend *DolmenLend) TryPackSetTimelock(delay uint32) ([]byte, error) {
 	return dolmenLend.abi.Pack("setTimelock", delay)
 }
 
+// PackSetVaultTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa12f1377.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function setVaultTerms((uint96,uint16,uint16) terms) returns()
+func (dolmenLend *DolmenLend) PackSetVaultTerms(terms VaultTerms) []byte {
+	enc, err := dolmenLend.abi.Pack("setVaultTerms", terms)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSetVaultTerms is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa12f1377.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function setVaultTerms((uint96,uint16,uint16) terms) returns()
+func (dolmenLend *DolmenLend) TryPackSetVaultTerms(terms VaultTerms) ([]byte, error) {
+	return dolmenLend.abi.Pack("setVaultTerms", terms)
+}
+
 // PackSupportsInterface is the Go binding used to pack the parameters required for calling
 // the contract method with ID 0x01ffc9a7.  This method will panic if any
 // invalid/nil inputs are passed.
@@ -2418,6 +2559,28 @@ func (dolmenLend *DolmenLend) TryPackUnpause() ([]byte, error) {
 	return dolmenLend.abi.Pack("unpause")
 }
 
+// PackUpdateInterestRate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce76756f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function updateInterestRate() returns()
+func (dolmenLend *DolmenLend) PackUpdateInterestRate() []byte {
+	enc, err := dolmenLend.abi.Pack("updateInterestRate")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackUpdateInterestRate is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce76756f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function updateInterestRate() returns()
+func (dolmenLend *DolmenLend) TryPackUpdateInterestRate() ([]byte, error) {
+	return dolmenLend.abi.Pack("updateInterestRate")
+}
+
 // PackUpgradeToAndCall is the Go binding used to pack the parameters required for calling
 // the contract method with ID 0x4f1ef286.  This method will panic if any
 // invalid/nil inputs are passed.
@@ -2460,6 +2623,28 @@ func (dolmenLend *DolmenLend) PackWithdrawPool(recipient common.Address, amount 
 // Solidity: function withdrawPool(address recipient, uint256 amount) returns()
 func (dolmenLend *DolmenLend) TryPackWithdrawPool(recipient common.Address, amount *big.Int) ([]byte, error) {
 	return dolmenLend.abi.Pack("withdrawPool", recipient, amount)
+}
+
+// PackWriteOffDebt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x87cacc16.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function writeOffDebt(address account) returns()
+func (dolmenLend *DolmenLend) PackWriteOffDebt(account common.Address) []byte {
+	enc, err := dolmenLend.abi.Pack("writeOffDebt", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackWriteOffDebt is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x87cacc16.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function writeOffDebt(address account) returns()
+func (dolmenLend *DolmenLend) TryPackWriteOffDebt(account common.Address) ([]byte, error) {
+	return dolmenLend.abi.Pack("writeOffDebt", account)
 }
 
 // DolmenLendBadDebtDetected represents a BadDebtDetected event raised by the DolmenLend contract.
@@ -2672,6 +2857,51 @@ func (dolmenLend *DolmenLend) UnpackCustodianKeyAddedEvent(log *types.Log) (*Dol
 		return nil, bind.ErrEventSignatureMismatch
 	}
 	out := new(DolmenLendCustodianKeyAdded)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendDebtWrittenOff represents a DebtWrittenOff event raised by the DolmenLend contract.
+type DolmenLendDebtWrittenOff struct {
+	Account common.Address
+	Debt    *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendDebtWrittenOffEventName = "DebtWrittenOff"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendDebtWrittenOff) ContractEventName() string {
+	return DolmenLendDebtWrittenOffEventName
+}
+
+// UnpackDebtWrittenOffEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event DebtWrittenOff(address indexed account, uint256 debt)
+func (dolmenLend *DolmenLend) UnpackDebtWrittenOffEvent(log *types.Log) (*DolmenLendDebtWrittenOff, error) {
+	event := "DebtWrittenOff"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendDebtWrittenOff)
 	if len(log.Data) > 0 {
 		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
 			return nil, err
@@ -3178,6 +3408,50 @@ func (dolmenLend *DolmenLend) UnpackInitializedEvent(log *types.Log) (*DolmenLen
 		return nil, bind.ErrEventSignatureMismatch
 	}
 	out := new(DolmenLendInitialized)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendInterestRateUpdated represents a InterestRateUpdated event raised by the DolmenLend contract.
+type DolmenLendInterestRateUpdated struct {
+	InterestRateBps uint16
+	Raw             *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendInterestRateUpdatedEventName = "InterestRateUpdated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendInterestRateUpdated) ContractEventName() string {
+	return DolmenLendInterestRateUpdatedEventName
+}
+
+// UnpackInterestRateUpdatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event InterestRateUpdated(uint16 interestRateBps)
+func (dolmenLend *DolmenLend) UnpackInterestRateUpdatedEvent(log *types.Log) (*DolmenLendInterestRateUpdated, error) {
+	event := "InterestRateUpdated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendInterestRateUpdated)
 	if len(log.Data) > 0 {
 		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
 			return nil, err
@@ -4326,6 +4600,138 @@ func (dolmenLend *DolmenLend) UnpackUpgradedEvent(log *types.Log) (*DolmenLendUp
 	return out, nil
 }
 
+// DolmenLendVaultCreated represents a VaultCreated event raised by the DolmenLend contract.
+type DolmenLendVaultCreated struct {
+	Vault common.Address
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendVaultCreatedEventName = "VaultCreated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendVaultCreated) ContractEventName() string {
+	return DolmenLendVaultCreatedEventName
+}
+
+// UnpackVaultCreatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event VaultCreated(address vault)
+func (dolmenLend *DolmenLend) UnpackVaultCreatedEvent(log *types.Log) (*DolmenLendVaultCreated, error) {
+	event := "VaultCreated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendVaultCreated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendVaultOpened represents a VaultOpened event raised by the DolmenLend contract.
+type DolmenLendVaultOpened struct {
+	Vault common.Address
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendVaultOpenedEventName = "VaultOpened"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendVaultOpened) ContractEventName() string {
+	return DolmenLendVaultOpenedEventName
+}
+
+// UnpackVaultOpenedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event VaultOpened(address vault)
+func (dolmenLend *DolmenLend) UnpackVaultOpenedEvent(log *types.Log) (*DolmenLendVaultOpened, error) {
+	event := "VaultOpened"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendVaultOpened)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// DolmenLendVaultTermsUpdated represents a VaultTermsUpdated event raised by the DolmenLend contract.
+type DolmenLendVaultTermsUpdated struct {
+	Terms VaultTerms
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const DolmenLendVaultTermsUpdatedEventName = "VaultTermsUpdated"
+
+// ContractEventName returns the user-defined event name.
+func (DolmenLendVaultTermsUpdated) ContractEventName() string {
+	return DolmenLendVaultTermsUpdatedEventName
+}
+
+// UnpackVaultTermsUpdatedEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event VaultTermsUpdated((uint96,uint16,uint16) terms)
+func (dolmenLend *DolmenLend) UnpackVaultTermsUpdatedEvent(log *types.Log) (*DolmenLendVaultTermsUpdated, error) {
+	event := "VaultTermsUpdated"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != dolmenLend.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(DolmenLendVaultTermsUpdated)
+	if len(log.Data) > 0 {
+		if err := dolmenLend.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range dolmenLend.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
 // UnpackError attempts to decode the provided error data using user-defined
 // error definitions.
 func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
@@ -4346,6 +4752,9 @@ func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["BatchTooLargeForMask"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackBatchTooLargeForMaskError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["DebtCeilingExceeded"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackDebtCeilingExceededError(raw[4:])
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["DebtLimitExceeded"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackDebtLimitExceededError(raw[4:])
@@ -4419,6 +4828,9 @@ func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["NotInitializing"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackNotInitializingError(raw[4:])
 	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["NotVault"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackNotVaultError(raw[4:])
+	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["OperationAlreadyScheduled"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackOperationAlreadyScheduledError(raw[4:])
 	}
@@ -4451,6 +4863,9 @@ func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["PositionFull"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackPositionFullError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["PositionHasCollateral"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackPositionHasCollateralError(raw[4:])
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["PositionHealthy"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackPositionHealthyError(raw[4:])
@@ -4502,6 +4917,12 @@ func (dolmenLend *DolmenLend) UnpackError(raw []byte) (any, error) {
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["UnknownPayout"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackUnknownPayoutError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["VaultExists"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackVaultExistsError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["VaultNotOpen"].ID.Bytes()[:4]) {
+		return dolmenLend.UnpackVaultNotOpenError(raw[4:])
 	}
 	if bytes.Equal(raw[:4], dolmenLend.abi.Errors["ZeroAccount"].ID.Bytes()[:4]) {
 		return dolmenLend.UnpackZeroAccountError(raw[4:])
@@ -4652,6 +5073,31 @@ func DolmenLendBatchTooLargeForMaskErrorID() common.Hash {
 func (dolmenLend *DolmenLend) UnpackBatchTooLargeForMaskError(raw []byte) (*DolmenLendBatchTooLargeForMask, error) {
 	out := new(DolmenLendBatchTooLargeForMask)
 	if err := dolmenLend.abi.UnpackIntoInterface(out, "BatchTooLargeForMask", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendDebtCeilingExceeded represents a DebtCeilingExceeded error raised by the DolmenLend contract.
+type DolmenLendDebtCeilingExceeded struct {
+	Debt      *big.Int
+	DebtLimit *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error DebtCeilingExceeded(uint256 debt, uint256 debtLimit)
+func DolmenLendDebtCeilingExceededErrorID() common.Hash {
+	return common.HexToHash("0x9b8508a3b805308874a85fcdeb6e87c9834dc07da0de52e15c96e047346e7fbc")
+}
+
+// UnpackDebtCeilingExceededError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error DebtCeilingExceeded(uint256 debt, uint256 debtLimit)
+func (dolmenLend *DolmenLend) UnpackDebtCeilingExceededError(raw []byte) (*DolmenLendDebtCeilingExceeded, error) {
+	out := new(DolmenLendDebtCeilingExceeded)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "DebtCeilingExceeded", raw); err != nil {
 		return nil, err
 	}
 	return out, nil
@@ -5232,6 +5678,30 @@ func (dolmenLend *DolmenLend) UnpackNotInitializingError(raw []byte) (*DolmenLen
 	return out, nil
 }
 
+// DolmenLendNotVault represents a NotVault error raised by the DolmenLend contract.
+type DolmenLendNotVault struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotVault(address account)
+func DolmenLendNotVaultErrorID() common.Hash {
+	return common.HexToHash("0xe9d60161f21916a4c5effe7a3378e39b8056de5fa1591f1f8657153da97c8bc4")
+}
+
+// UnpackNotVaultError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotVault(address account)
+func (dolmenLend *DolmenLend) UnpackNotVaultError(raw []byte) (*DolmenLendNotVault, error) {
+	out := new(DolmenLendNotVault)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "NotVault", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DolmenLendOperationAlreadyScheduled represents a OperationAlreadyScheduled error raised by the DolmenLend contract.
 type DolmenLendOperationAlreadyScheduled struct {
 	OperationId [32]byte
@@ -5491,6 +5961,30 @@ func DolmenLendPositionFullErrorID() common.Hash {
 func (dolmenLend *DolmenLend) UnpackPositionFullError(raw []byte) (*DolmenLendPositionFull, error) {
 	out := new(DolmenLendPositionFull)
 	if err := dolmenLend.abi.UnpackIntoInterface(out, "PositionFull", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendPositionHasCollateral represents a PositionHasCollateral error raised by the DolmenLend contract.
+type DolmenLendPositionHasCollateral struct {
+	Collateral uint64
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error PositionHasCollateral(uint64 collateral)
+func DolmenLendPositionHasCollateralErrorID() common.Hash {
+	return common.HexToHash("0x38cd53fa8b1ff254d754d743cfe62123c163dc16a3d4e546355349bf1ef3e414")
+}
+
+// UnpackPositionHasCollateralError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error PositionHasCollateral(uint64 collateral)
+func (dolmenLend *DolmenLend) UnpackPositionHasCollateralError(raw []byte) (*DolmenLendPositionHasCollateral, error) {
+	out := new(DolmenLendPositionHasCollateral)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "PositionHasCollateral", raw); err != nil {
 		return nil, err
 	}
 	return out, nil
@@ -5910,6 +6404,53 @@ func (dolmenLend *DolmenLend) UnpackUnknownPayoutError(raw []byte) (*DolmenLendU
 	return out, nil
 }
 
+// DolmenLendVaultExists represents a VaultExists error raised by the DolmenLend contract.
+type DolmenLendVaultExists struct {
+	Vault common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error VaultExists(address vault)
+func DolmenLendVaultExistsErrorID() common.Hash {
+	return common.HexToHash("0x70743b386f9d126443cb2bf801221712cfb89e45ecff3fb136242295515e4651")
+}
+
+// UnpackVaultExistsError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error VaultExists(address vault)
+func (dolmenLend *DolmenLend) UnpackVaultExistsError(raw []byte) (*DolmenLendVaultExists, error) {
+	out := new(DolmenLendVaultExists)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "VaultExists", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// DolmenLendVaultNotOpen represents a VaultNotOpen error raised by the DolmenLend contract.
+type DolmenLendVaultNotOpen struct {
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error VaultNotOpen()
+func DolmenLendVaultNotOpenErrorID() common.Hash {
+	return common.HexToHash("0x8d4e5462489b36bfa234ee860a9030b006d53a7f2b7f7ab8f0afec524a2bcfb1")
+}
+
+// UnpackVaultNotOpenError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error VaultNotOpen()
+func (dolmenLend *DolmenLend) UnpackVaultNotOpenError(raw []byte) (*DolmenLendVaultNotOpen, error) {
+	out := new(DolmenLendVaultNotOpen)
+	if err := dolmenLend.abi.UnpackIntoInterface(out, "VaultNotOpen", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // DolmenLendZeroAccount represents a ZeroAccount error raised by the DolmenLend contract.
 type DolmenLendZeroAccount struct {
 }
@@ -5960,7 +6501,7 @@ func (dolmenLend *DolmenLend) UnpackZeroAmountError(raw []byte) (*DolmenLendZero
 var LendAdministrationMetaData = bind.MetaData{
 	ABI: "[]",
 	ID:  "LendAdministration",
-	Bin: "0x6080806040523460aa575f5160206142d95f395f51905f525460ff8160401c16609b576002600160401b03196001600160401b038216016049575b60405161422a90816100af8239f35b6001600160401b0319166001600160401b039081175f5160206142d95f395f51905f525581527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d290602090a15f80603a565b63f92ee8a960e01b5f5260045ffd5b5f80fdfe60806040526004361015610011575f80fd5b5f3560e01c806301ffc9a7146103045780630d8e6e2c146102ff5780630f841d14146102fa578063143b2deb146102f557806321df0da7146102f0578063248a9ca3146102eb57806324ea54f4146102e657806329ff0773146102e15780632acd9c38146102dc5780632cd5c20a146102d75780632f2ff15d146102d257806336568abe146102cd5780633ca7a3fe146102c85780633f4ba83a146102c35780634ccd4cbf146102be5780634d055667146102b95780635229a600146102b4578063526f3436146102af5780635c975abb146102aa5780636221a54b146102a557806367dffbb7146102a05780637c2972121461029b5780637c4304ff146102965780638456cb591461029157806384e5eed01461028c57806391b7f5ed1461028757806391d148541461028257806398d5fdca1461027d578063a217fddf14610278578063a282276e14610273578063a5ea11da1461026e578063ac71abde14610269578063bbabb1fe14610264578063beadf9571461025f578063c50f31da1461025a578063c535876114610255578063c77aad3414610250578063ca0ffb7c1461024b578063ca2c0cad14610246578063d547741f14610241578063da3a5f721461023c578063e63ab1e914610237578063e805072514610232578063f0a3a97c1461022d578063f72c0d8b14610228578063f922ac1d146102235763f9777a501461021e575f80fd5b611c7c565b611bb3565b611b8c565b611b52565b611b36565b611afc565b611a1e565b6119a5565b61197d565b611947565b61192d565b6117dd565b6117a6565b61166c565b6115ba565b611546565b611467565b611226565b61120c565b6111c2565b611164565b611140565b6110fe565b61107d565b610f81565b610dcf565b610cb7565b610c94565b610c66565b610c42565b610b00565b610ac8565b61097f565b610901565b610874565b61082c565b6107f5565b6107b1565b6106da565b6105ed565b6105ad565b61056e565b610547565b610520565b61044f565b61035e565b3461035a57602036600319011261035a5760043563ffffffff60e01b811680910361035a57602090637965db0b60e01b8114908115610349575b506040519015158152f35b6301ffc9a760e01b1490505f61033e565b5f80fd5b3461035a575f36600319011261035a5760085460ff166103875760205f5b60ff60405191168152f35b6020600461037c565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b602081016020825282518091526040820191602060408360051b8301019401925f915b8383106103e657505050505090565b9091929394602080610440600193603f19868203018752608060608b51878060a01b03815116845265ffffffffffff86820151168685015265ffffffffffff60408201511660408501520151918160608201520190610390565b970193019301919392906103d7565b3461035a575f36600319011261035a57601d5461046b81611dc9565b906104796040519283611d7c565b808252610488601f1991611dc9565b015f5b8181106104f157825f5b81518110156104df57806104c36104be6104b0600194613c95565b5f52601f60205260405f2090565b611ede565b6104cd8285611df4565b526104d88184611df4565b5001610495565b604051806104ed84826103b4565b0390f35b60209060405161050081611d41565b5f81525f838201525f60408201526060808201528282860101520161048b565b3461035a575f36600319011261035a5760206040515f51602061415e5f395f51905f528152f35b3461035a575f36600319011261035a575f546040516001600160a01b039091168152602090f35b3461035a57602036600319011261035a5760206105a56004355f525f51602061419e5f395f51905f52602052600160405f20015490565b604051908152f35b3461035a575f36600319011261035a5760206040515f5160206141fe5f395f51905f528152f35b61ffff81160361035a57565b35906105eb826105d4565b565b3461035a57602036600319011261035a5760043561060a816105d4565b610612612732565b61061a612249565b9290915061ffff81168061ffff84161115806106bc575b1561069b57505f805461ffff60a01b191660a083901b61ffff60a01b161790556040805161ffff928316815292821660208401529216918101919091527f0cc41d0f59d9a0337abbc3a136965fe2517990530285aaff7d2952ec6564a1bc9080606081015b0390a1005b8361ffff848193632b6658cb60e11b5f52600452166024521660445260645ffd5b5061ffff8416811115610631565b6004359060ff8216820361035a57565b3461035a57602036600319011261035a576106f36106ca565b61070c6107003636611f24565b6020815191012061295d565b60ff811680151590816107a5575b5015610776576106967fa67e771ce07610c11a5a89177092c0ba254291d5f8ec8dcdb90f636bdbacdcdd91601c5464ff000000008260201b169064ff00000000191617601c556040519182918291909160ff6020820193169052565b6040516305519d6f60e51b815260206004820152600660248201526571756f72756d60d01b6044820152606490fd5b600f915011155f61071a565b3461035a575f36600319011261035a57601c5460201c60ff16806107dc575060405160018152602090f35b60209061037c565b6001600160a01b0381160361035a57565b3461035a57604036600319011261035a5761082a602435600435610818826107e4565b6108256107003636611f24565b612a92565b005b3461035a57604036600319011261035a5760043560243561084c816107e4565b336001600160a01b038216036108655761082a91612b3a565b63334bd91960e11b5f5260045ffd5b3461035a57602036600319011261035a5761088d6106ca565b60035460ff8216818110156108ef57508110156108ea576108d66104ed9160035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b01611e40565b604051918291602083526020830190610390565b611de0565b630682b14f60e41b5f5260045260245ffd5b3461035a575f36600319011261035a5761091961278e565b5f5160206141be5f395f51905f525460ff8116156109705760ff19165f5160206141be5f395f51905f52557f5db9ee0a495bf2e6ff9c91a7834c1ba4fdd244a5e8aa4e537bd38aeae4b073aa6020604051338152a1005b638dfc202b60e01b5f5260045ffd5b3461035a57602036600319011261035a5760043561099b6127fd565b6109a481612bc0565b602454826001600160601b038216149081610aa0575b5061082a926109d49180610a5e575b80156109f257612024565b6109dd5f602455565b6109e5612064565b6109ed6138f7565b612c43565b505f51602061415e5f395f51905f525f525f51602061419e5f395f51905f52602052610a59610a52337f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e1205b9060018060a01b03165f5260205260405f2090565b5460ff1690565b612024565b506023546001600160a01b03165f9081527f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e120602052604090205460ff166109c9565b65ffffffffffff915060601c16610e108101809111610ac357421061082a6109ba565b611fac565b3461035a575f36600319011261035a57610ae061284c565b60ff6008541615610aed57005b6008805462ffffff191662138802179055005b3461035a57602036600319011261035a57600435610b1d816105d4565b610b2a6107003636611f24565b61ffff811680151580610bdb575b15610ba6577f967be5cd63952328b68c5c146422a132a3c2441c7b0ea761b7cfec3240beaa2b91610b91610b78610b716106969461207f565b61ffff1690565b62ffff006008549160081b169062ffff00191617600855565b60405161ffff90911681529081906020820190565b6040516305519d6f60e51b815260206004820152600c60248201526b6d61784368616e676542707360a01b6044820152606490fd5b50612710811115610b38565b9181601f8401121561035a578235916001600160401b03831161035a576020838186019501011161035a57565b602060031982011261035a57600435906001600160401b03821161035a57610c3e91600401610be7565b9091565b3461035a5761082a610c5336610c14565b90610c616107003636611f24565b612cab565b3461035a575f36600319011261035a57602060ff5f5160206141be5f395f51905f5254166040519015158152f35b3461035a575f36600319011261035a57602063ffffffff601c5416604051908152f35b3461035a57604036600319011261035a57610cd06106ca565b60243580158015820361035a57610ce56127fd565b610d9b575b60ff610cf4612e12565b169160ff811692831015610d685781610d517f849a4add75dd2da9e6576cd34ebd9fafa24f5f1de85639a0c2af7fc2ae7e4a0593610d40610d639460ff165f52600b60205260405f2090565b9060ff801983541691151516179055565b60405190151581529081906020820190565b0390a2005b6040516305519d6f60e51b815260206004820152600a60248201526935b2bcab32b939b4b7b760b11b6044820152606490fd5b610da86107003636611f24565b610cea565b60e090606319011261035a57606490565b60e090602319011261035a57602490565b3461035a5761014036600319011261035a57600435610ded816107e4565b60243590610dfa826107e4565b6044356001600160401b03811161035a57610e19903690600401610be7565b610e2236610dad565b915f5160206141de5f395f51905f5254946001600160401b03610e60610e53610e4f8960ff9060401c1690565b1590565b976001600160401b031690565b1680159081610f79575b6001149081610f6f575b159081610f66575b50610f5757610ebf9486610eb660016001600160401b03195f5160206141de5f395f51905f525416175f5160206141de5f395f51905f5255565b610f2257612128565b610ec557005b610eef60ff60401b195f5160206141de5f395f51905f5254165f5160206141de5f395f51905f5255565b604051600181527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d2908060208101610696565b610f52600160401b60ff60401b195f5160206141de5f395f51905f525416175f5160206141de5f395f51905f5255565b612128565b63f92ee8a960e01b5f5260045ffd5b9050155f610e7c565b303b159150610e74565b879150610e6a565b3461035a57604036600319011261035a57600435610f9e816107e4565b602435610fa96128a8565b6040518181526001600160a01b038316907f6f07e6169c1653554eb707b6f6cd8f7ccf9cc29e54a0d8a71d9d5867d2057ac290602090a2610feb811515612706565b5f546040516370a0823160e01b815230600482015292906020846024816001600160a01b0385165afa908115611078576110386110449261082a965f91611049575b5085818111156132fd565b6001600160a01b031690565b613b4c565b61106b915060203d602011611071575b6110638183611d7c565b8101906132e3565b5f61102d565b503d611059565b6132f2565b3461035a575f36600319011261035a5761109561278e565b5f5160206141be5f395f51905f525460ff81166110ef5760019060ff1916175f5160206141be5f395f51905f52557f62e78cea01bee320cd4e420270b5ea74000d11b0c9f74754ebdbfc544b05a2586020604051338152a1005b63d93c066560e01b5f5260045ffd5b3461035a575f36600319011261035a576104ed611119612249565b6040805161ffff948516815292841660208401529216918101919091529081906060820190565b3461035a57602036600319011261035a5761082a60043561115f612732565b6122ac565b3461035a57604036600319011261035a57602060ff6111b660243560043561118b826107e4565b5f525f51602061419e5f395f51905f52845260405f209060018060a01b03165f5260205260405f2090565b54166040519015158152f35b3461035a575f36600319011261035a5760025465ffffffffffff8160601c16420390428211610ac3576001600160401b036040926001600160601b03845193168352166020820152f35b3461035a575f36600319011261035a5760206040515f8152f35b3461035a576104ed7f369218bfcde6ec42d1b5ea78248cf95b505e00d279063b66ca5d57e8ea85cc7361125836610c14565b5f51602061417e5f395f51905f525f525f51602061419e5f395f51905f526020526112a9610e4f610a52337fab71e3f32666744d246edff3f96e4bdafee2e9867098cdd118a979a7464786a8610a3d565b6113e2575b6004811015806113d6575b6112c290612457565b6112dc6112d0368385611f67565b602081519101206136b8565b928391611307836113026112f8825f52601f60205260405f2090565b5460d01c42101590565b61248c565b61131083613ba4565b506113206020601d5411156124a6565b611352611347611341611338601c5463ffffffff1690565b63ffffffff1690565b42612017565b65ffffffffffff1690565b936113b261135f866124c1565b61138b61136a611d9d565b3381529165ffffffffffff8916602084015265ffffffffffff166040830152565b611396368585611f67565b60608201526113ad865f52601f60205260405f2090565b612564565b6113c3604051928392339784612691565b0390a36040519081529081906020820190565b506108008111156112b9565b6113ea6127fd565b6112ae565b6105eb9092919260c08060e083019561ffff815116845261ffff602082015116602085015261ffff604082015116604085015261ffff606082015116606085015263ffffffff608082015116608085015261145760a082015160a086019063ffffffff169052565b01516001600160401b0316910152565b3461035a575f36600319011261035a575f60c060405161148681611d61565b8281528260208201528260408201528260608201528260808201528260a082015201526104ed6040516114b881611d61565b61153a61152a60015461ffff8116845261ffff8160101c1660208501526114ed61ffff8260201c16604086019061ffff169052565b61ffff603082901c16606085015263ffffffff604082901c16608085015263ffffffff606082901c1660a085015260801c6001600160401b031690565b6001600160401b031660c0830152565b604051918291826113ef565b3461035a57602036600319011261035a576004356001600160401b03811161035a573660238201121561035a5780600401356001600160401b03811161035a573660248260051b8401011161035a57602461082a92016126b3565b63ffffffff81160361035a57565b35906105eb826115a1565b3461035a57602036600319011261035a576004356115d7816115a1565b6115e46107003636611f24565b63ffffffff811662278d00811161163e57601c805463ffffffff1916909117905560405163ffffffff90911681527f98c16bc82d0966a125683b44a0de98dbf89dec4b77b9110ff6a3c79ac6a78ae4908060208101610696565b6040516305519d6f60e51b815260206004820152600560248201526464656c617960d81b6044820152606490fd5b3461035a57602036600319011261035a5760043561169e81611699815f52601e60205260405f2054151590565b6126ed565b5f818152601f6020526040902080546116bf906001600160a01b0316611038565b3314908115611790575b8115611713575b5015611706575b6116e0816137dc565b7f7a168f30d6a7a3b7aa2e211c067c04bde31169a0f3171a98084508204bc560945f80a2005b61170e6127fd565b6116d7565b5f5160206141fe5f395f51905f525f525f51602061419e5f395f51905f526020529050611763610a52337f18476f5b3d6d00091ddd56161ac5e9ba807d29b59f48f8df98938ee352a7cf23610a3d565b9081611771575b505f6116d0565b61178a91506117856001610e4f9201611e40565b613751565b5f61176a565b90506117a0815460d01c42101590565b906116c9565b3461035a57602036600319011261035a5760ff6117c16106ca565b165f52600b602052602060ff60405f2054166040519015158152f35b3461035a57604036600319011261035a576004356117fa816105d4565b60243590611807826105d4565b6118146107003636611f24565b61ffff8116918215158061191f575b156118ec576118c161187e610b717f0cc41d0f59d9a0337abbc3a136965fe2517990530285aaff7d2952ec6564a1bc95611873611861610b7161331b565b9161ffff871692818082119118021890565b818082109118021890565b5f805461ffff60a01b60a09390931b9290921665ffffffffffff60a01b1990921661ffff60c01b60c086901b161761ffff60b01b60b087901b1617919091179055565b5f546040805161ffff60a09390931c8316815293821660208501529116908201528060608101610696565b6040516305519d6f60e51b815260206004820152600a6024820152696d696e4665655261746560b01b6044820152606490fd5b5061ffff8116831115611823565b3461035a575f36600319011261035a57602061037c612e12565b3461035a575f36600319011261035a5761ffff60085460081c16612710036127108111610ac35760209061ffff60405191168152f35b3461035a5760e036600319011261035a5761199b6107003636611f24565b61082a6004613191565b3461035a57604036600319011261035a5761082a6024356004356119c8826107e4565b5f5160206141fe5f395f51905f528114611a0c575b611a07611a02825f525f51602061419e5f395f51905f52602052600160405f20015490565b612917565b612b3a565b611a196107003636611f24565b6119dd565b3461035a57602036600319011261035a57600435611a3a6128a8565b611a45811515612706565b6040518181527f32173d8e51cec3a6fe484b7a1c3febe760cdf96e03d4cca36a43563a4333e83860203392a25f80546040516323b872dd60e01b835233600452306024526044939093526001600160a01b0316919060209060648180865af160015f5114811615611add575b6040919091525f60605215611ac257005b635274afe760e01b5f526001600160a01b031660045260245ffd5b6001811516611af3573d15833b15151616611ab1565b503d5f823e3d90fd5b3461035a575f36600319011261035a5760206040517f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a8152f35b3461035a57602036600319011261035a5761082a600435612a06565b3461035a575f36600319011261035a5760206040517f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d078152f35b3461035a575f36600319011261035a5760206040515f51602061417e5f395f51905f528152f35b3461035a5761010036600319011261035a5761082a600435611c77611bd736610dbe565b91611be56107003636611f24565b6040516020810190611c5e60015461ffff8116845261ffff8160101c16604084015261ffff8160201c166060840152611c2b6080840161ffff8360301c1661ffff169052565b604081901c63ffffffff1660a0840152606081901c63ffffffff1660c084015260801c6001600160401b031660e0830152565b60e08152611c6e61010082611d7c565b5190201461271c565b613191565b3461035a57602036600319011261035a57600435611c98612732565b611ceb65ffffffffffff6020611cad84612bc0565b80516024805493909201516001600160901b03199093166001600160601b0391909116179290911660601b65ffffffffffff60601b16919091179055565b336001600160601b0360a01b60235416176023556040519081527f7c89db857f7b68bc38f2472be538be4eba685bc669fd331b1ec2b11eec9c2f1860203392a2005b634e487b7160e01b5f52604160045260245ffd5b608081019081106001600160401b03821117611d5c57604052565b611d2d565b60e081019081106001600160401b03821117611d5c57604052565b90601f801991011681019081106001600160401b03821117611d5c57604052565b604051906105eb608083611d7c565b604051906105eb604083611d7c565b906105eb6040519283611d7c565b6001600160401b038111611d5c5760051b60200190565b634e487b7160e01b5f52603260045260245ffd5b80518210156108ea5760209160051b010190565b90600182811c92168015611e36575b6020831014611e2257565b634e487b7160e01b5f52602260045260245ffd5b91607f1691611e17565b9060405191825f825492611e5384611e08565b8084529360018116908115611ebc5750600114611e78575b506105eb92500383611d7c565b90505f9291925260205f20905f915b818310611ea05750509060206105eb928201015f611e6b565b6020919350806001915483858901015201910190918492611e87565b9050602092506105eb94915060ff191682840152151560051b8201015f611e6b565b90604051611eeb81611d41565b6060611f1f600183958054828060a01b038116865265ffffffffffff8160a01c16602087015260d01c604086015201611e40565b910152565b9190916001600160401b038111611d5c57604051611f4c601f8301601f191660200182611d7c565b8093828252821161035a5781815f9384602080950137010152565b9291926001600160401b038211611d5c5760405191611f90601f8201601f191660200184611d7c565b82948184528183011161035a578281602093845f960137010152565b634e487b7160e01b5f52601160045260245ffd5b61271001908161271011610ac357565b90610e108201809211610ac357565b9060218201809211610ac357565b9060018201809211610ac357565b9060028201809211610ac357565b6050019081605011610ac357565b91908201809211610ac357565b1561202c5750565b63601b19c960e11b5f5260045260245ffd5b634e487b7160e01b5f525f60045260245ffd5b81810292918115918404141715610ac357565b5f5b600781106120715750565b5f600d820155600101612066565b61271003906127108211610ac357565b5f19810191908211610ac357565b91908203918211610ac357565b156120b157565b6040516305519d6f60e51b815260206004820152600860248201526737b832b930ba37b960c11b6044820152606490fd5b156120e957565b6040516305519d6f60e51b81526020600482015260056024820152643a37b5b2b760d91b6044820152606490fd5b9060058110156108ea5760051b0190565b9361217b939092611c7792610c619061214b6001600160a01b03891615156120aa565b6121606001600160a01b0382163b15156120e2565b60018060a01b03166001600160601b0360a01b5f5416175f55565b612183613b21565b61218b613b21565b61219560a0611dbb565b905f82525f51602061415e5f395f51905f5260208301527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760408301527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60608301525f51602061417e5f395f51905f5260808301525f5b6005811061222b5750506008805462ffffff19166213880217905550565b806122428361223c60019487612117565b51612a92565b500161220d565b5f5461ffff8160b01c1691821561226c5761ffff808360a01c16939260c01c1690565b91505061227761331b565b9060019060c890565b1561228757565b636f2f431160e01b5f52600f60045260245ffd5b60078110156108ea57600d01905f90565b6122b581612bc0565b90600160ff6122ca601c5460ff9060201c1690565b161161238a575b506002546001600160601b03168061237b575b505f5b600781106122f957506105eb90612c43565b8061230560019261229b565b50805460c01c4210156123755761236f9061234261232a86516001600160601b031690565b9154916001600160601b03808085165b16911661365f565b6001600160601b038061233a61235f88516001600160601b031690565b9360601c6001600160601b031690565b016122e7565b5061236f565b61238490613554565b5f6122e4565b906123f9906123a061239b33611038565b613c0d565b506123b0600f6020541115612280565b335f9081526022602052604090208151815460209093015165ffffffffffff60601b60609190911b166001600160901b03199093166001600160601b0390911617919091179055565b60405190815233907f4dfb055d584a4dcf9fd45b85487bb5e9b8663c0e2ca05846e88f4fbbd4dd450e90602090a261242f61336f565b6001600160601b0361244882516001600160601b031690565b1615612454575f6122d1565b50565b1561245e57565b6040516305519d6f60e51b81526020600482015260056024820152641a5b9c1d5d60da1b6044820152606490fd5b156124945750565b63197c793f60e21b5f5260045260245ffd5b156124ad57565b63646ed64b60e01b5f52602060045260245ffd5b65ffffffffffff621275009116019065ffffffffffff8211610ac357565b916124f89183549060031b91821b915f19901b19161790565b9055565b5f5b82811061250a57505050565b5f828201556001016124fe565b91601f821161252557505050565b80821161253157505050565b6105eb925f5260205f20916020601f830160051c921061255c575b601f82910160051c0391016124fc565b5f915061254c565b8151602083015160408401516001600160a01b0390921660a09190911b65ffffffffffff60a01b161760d09190911b6001600160d01b0319161781556060909101518051909291600101906001600160401b038111611d5c576125d1816125cb8454611e08565b84612517565b6020601f821160011461260c5781906124f89394955f92612601575b50508160011b915f199060031b1c19161790565b015190505f806125ed565b601f1982169061261f845f5260205f2090565b915f5b81811061265957509583600195969710612641575b505050811b019055565b01515f1960f88460031b161c191690555f8080612637565b9192602060018192868b015181550194019201612622565b908060209392818452848401375f828201840152601f01601f1916010190565b60409065ffffffffffff6126b095931681528160208201520191612671565b90565b916126bc61284c565b5f5b828110156126e7576001906126e18160051b8601356126dc816107e4565b6136dd565b016126be565b50915050565b156126f55750565b623d0d4760e01b5f5260045260245ffd5b1561270d57565b631f2a200560e01b5f5260045ffd5b1561272357565b637e9d79c160e11b5f5260045ffd5b335f9081527f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e120602052604090205460ff161561276a57565b63e2517d3f60e01b5f52336004525f51602061415e5f395f51905f5260245260445ffd5b335f9081527f75442b0a96088b5456bc4ed01394c96a4feec0f883c9494257d76b96ab1c9b6b602052604090205460ff16156127c657565b63e2517d3f60e01b5f52336004527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60245260445ffd5b335f9081527fb7db2dd08fcb62d0c9e08c51941cae53c267786a0b75803fb7960902fc8ef97d602052604090205460ff161561283557565b63e2517d3f60e01b5f52336004525f60245260445ffd5b335f9081527fab71e3f32666744d246edff3f96e4bdafee2e9867098cdd118a979a7464786a8602052604090205460ff161561288457565b63e2517d3f60e01b5f52336004525f51602061417e5f395f51905f5260245260445ffd5b335f9081527f1e8c4920ddc559c39a77379e501bd8d5349fc1b24d14b05de3e54d9cec19adb7602052604090205460ff16156128e057565b63e2517d3f60e01b5f52336004527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760245260445ffd5b5f8181525f51602061419e5f395f51905f526020908152604080832033845290915290205460ff16156129475750565b63e2517d3f60e01b5f523360045260245260445ffd5b6129665f612917565b63ffffffff601c5416156124545761297d906136b8565b805f52601f60205265ffffffffffff8060405f206129a9846129a3835460d01c42101590565b156126ed565b5460a01c16168042106129e657506129c0816137dc565b7f1277662f4b42b8a4069e99fb5e41ce8919d3c621156090ac08fb11adbcec66f95f80a2565b90428203918211610ac357637d3daf7b60e01b5f5260045260245260445ffd5b612a1c5f51602061417e5f395f51905f52612917565b63ffffffff601c54161561245457612a33906136b8565b805f52601f60205265ffffffffffff8060405f20612a59846129a3835460d01c42101590565b5460a01c1616804210612a7057506129c0816137dc565b428103908111610ac357637d3daf7b60e01b5f5260049190915260245260445ffd5b5f8181525f51602061419e5f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff16612b34575f8181525f51602061419e5f395f51905f52602090815260408083206001600160a01b03861684529091529020805460ff1916600117905533916001600160a01b0316907f2f8788117e7eff1d82e926ec794901d17c78024a50270940304540a733656f0d5f80a4600190565b50505f90565b906126b0915f51602061415e5f395f51905f52810361385757612b656001600160a01b038316613d04565b50613857565b6009548110156108ea5760095f5260205f2001905f90565b80548210156108ea575f5260205f2001905f90565b60405190604082018281106001600160401b03821117611d5c576040525f6020838281520152565b612bc8612b98565b5080151580612c32575b15612c04576001600160601b038060405192612bef604085611d7c565b161681524265ffffffffffff16602082015290565b6040516305519d6f60e51b8152602060048201526005602482015264707269636560d81b6044820152606490fd5b506001600160601b03811115612bd2565b8051602091820151600280546001600160901b03191660609290921b65ffffffffffff60601b16919091176001600160601b039290921691821790556040519081527f66cbca4f3c64fecf1dcb9ce094abcf7f68c3450a1d4e3a8e917dd621edb4ebe09190a1565b9190612cb781846139eb565b15612e035760035460ff8111612dec577fc4ec0383c068381e3a7149b02f10df4dd7a94a9aec7754a3835c25c3593ea51660ff6040519260208452169180612d03602082018689612671565b0390a2600354600160401b811015611d5c57806001612d2792016003556003612b83565b919091612de7576001600160401b038111611d5c57612d4a816125cb8454611e08565b5f601f8211600114612d835781906124f89394955f92612d785750508160011b915f199060031b1c19161790565b013590505f806125ed565b601f19821694612d96845f5260205f2090565b915f5b878110612dcf575083600195969710612db657505050811b019055565b01355f19600384901b60f8161c191690555f8080612637565b90926020600181928686013581550194019101612d99565b61203e565b6306dfcc6560e41b5f52600860045260245260445ffd5b63fa62e17960e01b5f5260045ffd5b6003545f198101908111610ac35760ff1690565b356126b0816105d4565b15612e3757565b6040516305519d6f60e51b815260206004820152600e60248201526d6c6f616e546f56616c756542707360901b6044820152606490fd5b15612e7557565b6040516305519d6f60e51b815260206004820152601760248201527f6c69717569646174696f6e5468726573686f6c644270730000000000000000006044820152606490fd5b356126b0816115a1565b15612ecc57565b6040516305519d6f60e51b81526020600482015260096024820152686d617850696e41676560b81b6044820152606490fd5b15612f0557565b6040516305519d6f60e51b815260206004820152600b60248201526a6d6178507269636541676560a81b6044820152606490fd5b6001600160401b0381160361035a57565b356126b081612f39565b15612f5b57565b6040516305519d6f60e51b815260206004820152600f60248201526e6d696e4465706f73697456616c756560881b6044820152606490fd5b6130a260c06105eb928035612fa7816105d4565b60015461ffff63ffff00006020850135612fc0816105d4565b60101b1692169063ffffffff191617176001556130046040820135612fe4816105d4565b60019065ffff0000000082549160201b169065ffff000000001916179055565b61303761301360608301612e26565b60019067ffff00000000000082549160301b169067ffff0000000000001916179055565b61306861304660808301612ebb565b60019063ffffffff60401b82549160401b169063ffffffff60401b1916179055565b61309c61307760a08301612ebb565b6001805463ffffffff60601b191660609290921b63ffffffff60601b16919091179055565b01612f4a565b6001805467ffffffffffffffff60801b191660809290921b67ffffffffffffffff60801b16919091179055565b35906105eb82612f39565b6105eb9092919260c06131838160e084019661ffff81356130fa816105d4565b16855261ffff602082013561310e816105d4565b16602086015261ffff6040820135613125816105d4565b16604086015261314561313a606083016105e0565b61ffff166060870152565b613161613154608083016115af565b63ffffffff166080870152565b61317d61317060a083016115af565b63ffffffff1660a0870152565b016130cf565b6001600160401b0316910152565b6132af7f6ee310a0ed7faeada349ebd4874afa8a95eac0e6ca08611c16ba5e5fb4fb9865916131f06131c8610b7160208401612e26565b6131e08161ffff6131d886612e26565b161115612e30565b80151590816132b4575b50612e6e565b61320c63ffffffff61320460808401612ebb565b161515612ec5565b61322561321e61133860a08401612ebb565b1515612efe565b6132446001600160401b0361323c60c08401612f4a565b161515612f54565b61327c61324f613ab6565b6002805467ffffffffffffffff60901b191660909290921b67ffffffffffffffff60901b16919091179055565b600280546001600160d01b03164260d01b6001600160d01b0319161790556132a381612f93565b604051918291826130da565b0390a1565b6132d691506132d06132cb610b7160408701612e26565b611fc0565b90612051565b6305f5e10010155f6131ea565b9081602091031261035a575190565b6040513d5f823e3d90fd5b15613306575050565b63a17e11d560e01b5f5260045260245260445ffd5b5f5460a01c61ffff16806126b05750600590565b9061333982611dc9565b6133466040519182611d7c565b8281528092613357601f1991611dc9565b0190602036910137565b5f198114610ac35760010190565b613377612b98565b602054906133848261332f565b9061338e8361332f565b915f5f6133a761133860015463ffffffff9060601c1690565b8682106134b6575050601c5460201c60ff16928382106134ad575092613436613484936134726134538861343c876134366126b09b6133e86134789b613c7d565b506133f28a613c7d565b5061341c61342f8261342861342261340a838b61209d565b61341c6134168561208f565b60011c90565b90612017565b87611df4565b519761209d565b9160011c90565b90611df4565b519061345f6134536002546001600160601b031690565b6001600160601b031690565b8180821191180218818082109118021890565b9661209d565b5165ffffffffffff1690565b61349e61348f611dac565b6001600160601b039094168452565b65ffffffffffff166020830152565b94505050505090565b90916134dd6134c484614017565b6001600160a01b03165f90815260226020526040902090565b546134f3606082901c65ffffffffffff16611347565b90836134ff834261209d565b1161354957916001600160601b03613540926135236001956001600160601b031690565b9061352e888c611df4565b521661353a8688611df4565b52613361565b925b01906133a7565b505091600190613542565b6105eb90613568600761025842040661229b565b5090613578825460c01c42101590565b8081159182613643575b613620575b906135ff575b6135cb575b506135ab61359f42611fd0565b6001600160401b031690565b81546001600160c01b031660c09190911b6001600160c01b031916179055565b81546bffffffffffffffffffffffff60601b191660609190911b6bffffffffffffffffffffffff60601b161781555f613592565b506001600160601b0380835460601c16166001600160601b0382161161358d565b83546bffffffffffffffffffffffff19166001600160601b038416178455613587565b506001600160601b038454166001600160601b03841610613582565b818110156136b15780825b6127108202918083046127101490151715610ac3576136939061ffff60085460081c1690612051565b1161369c575050565b63089e191b60e01b5f5260045260245260445ffd5b818161366a565b60405160208101913383526040820152604081526136d7606082611d7c565b51902090565b6001600160a01b03165f818152600a602052604090205460ff1661245457805f52600a60205260405f20600160ff19825416179055600954600160401b811015611d5c578060016137319201600955612b6b565b81546001600160a01b0360039290921b91821b191692901b919091179055565b6024810151815160248110159283613783575b50508161376f575090565b5f5160206141fe5f395f51905f5291501490565b602001519192506001600160e01b0319821691600482106137bc575b50506001600160e01b03191663d547741f60e01b14905f80613764565b6001600160e01b031960049290920360031b82901b161690505f8061379f565b6137e581613d9f565b505f52601f602052600160405f205f8155016138018154611e08565b908161380b575050565b81601f5f931160011461381c575055565b8183526020832061383991601f0160051c841901906001016124fc565b808252602082209081548360011b9084198560031b1c191617905555565b5f8181525f51602061419e5f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff1615612b34575f8181525f51602061419e5f395f51905f52602090815260408083206001600160a01b03861684529091529020805460ff1916905533916001600160a01b0316907ff6391f5c32d9c69d2a47ea670b442974b53935d1edc7fd64eb21e047a839171b5f80a4600190565b6020545f5b81811061390b5750505f602055565b6020548110156108ea577fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb8101545f908152602160205260408120556001016138fc565b356001600160f01b031981169291906002821061396a575050565b6001600160f01b031960029290920360031b82901b16169150565b909291928360021161035a57831161035a57600201916001190190565b909291928360011161035a57831161035a57600101915f190190565b9093929384831161035a57841161035a578101920390565b90156108ea5790565b908210156108ea570190565b9060218114613aad57613a1391613a3091613a06601e611dc9565b9160405194859384611d7c565b601e8352601f19613a24601e611dc9565b01366020850137613e6f565b9190611cd960f21b6001600160f01b0319613a4b858461394f565b1603613aa65782613a6593613a5f92613985565b90613e6f565b600181149182613a7457505090565b600d60fb1b92506001600160f81b031991613aa191613a9391906139d6565b356001600160f81b03191690565b161490565b5050505f90565b6126b091613e24565b6002546001600160401b038160901c169061ffff60015460301c169060d01c4203428111610ac357613ae791612051565b8101809111610ac3576001600160401b038111613b0a576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffd5b60ff5f5160206141de5f395f51905f525460401c1615613b3d57565b631afcd79f60e31b5f5260045ffd5b916040519163a9059cbb60e01b5f5260018060a01b031660045260245260205f60448180865af160015f5114811615613b8e575b60409190915215611ac25750565b6001811516611af3573d15833b15151616613b80565b5f818152601e6020526040902054613c0857601d54600160401b811015611d5c57613bf1613bdb826001859401601d55601d612b83565b819391549060031b91821b915f19901b19161790565b9055601d54905f52601e60205260405f2055600190565b505f90565b5f81815260216020526040902054613c0857602054600160401b811015611d5c57600181016020556020548110156108ea5760205f527fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb01819055602054905f52602160205260405f2055600190565b6126b060016020835160051b840101602084016140b4565b601d548110156108ea57601d5f527f6d4407e7be21f808e6509aa9fa9143369579dd7d760fe20a2c09680fc146134f015490565b80548015613cf0575f190190613cdf8282612b83565b8154905f199060031b1b1916905555565b634e487b7160e01b5f52603160045260245ffd5b5f81815260216020526040902054908115612b34575f19820190828211610ac3576020545f19810193908411610ac35783835f95613d5e9503613d64575b505050613d4f6020613cc9565b6021905f5260205260405f2090565b55600190565b613d4f613d9091613d86613d7c613d96956020612b83565b90549060031b1c90565b9283916020612b83565b906124df565b555f8080613d42565b5f818152601e6020526040902054908115612b34575f19820190828211610ac357601d545f19810193908411610ac35783835f95613d5e9503613df9575b505050613dea601d613cc9565b601e905f5260205260405f2090565b613dea613d9091613e11613d7c613e1b95601d612b83565b928391601d612b83565b555f8080613ddd565b90156108ea576001600160f81b0319903516600160f91b8114908115613e48575090565b600360f81b14919050565b359060208110613e61575090565b5f199060200360031b1b1690565b6022925f60015b84613e8082611fdf565b1080613ffa575b15613f2a57613ebc613eb4613e9b83611fed565b613eac613ea785611fed565b611fdf565b9088886139be565b919093613361565b92600f84118015613f17575b613f0a57613ee6613ee083613eec94610e4f946139a2565b90613e53565b85614054565b613eff5785613efa91612017565b613e76565b505050915050905f90565b5050505050915050905f90565b50613f25610e4f8383613e24565b613ec8565b929450905082613f3983611ffb565b11613ff257613f54613f4e613a9385876139d6565b60f81c90565b9060ff80613f69613f4e613a9387898b6139df565b9316921690826050109283613fe7575b5082613fd4575b505080613fa8575b15613fa1579181613f9b610c3e94611ffb565b916139be565b5050905f90565b50605760f91b6001600160f81b0319613fcd613a93613fc685611fed565b86886139df565b1614613f88565b613fdf919250612009565b145f80613f80565b82101592505f613f79565b505050905f90565b50602160ff614010613f4e613a93858a8a6139df565b1614613e87565b6020548110156108ea5760205f527fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb01546001600160a01b031690565b905f5b6140618184611df4565b511515806140a0575b1561407d5761407890613361565b614057565b9190918261408b8284611df4565b5114613aa65761409a91611df4565b52600190565b50816140ac8285611df4565b51141561406a565b9190915b6020818403116140c757505050565b80518190602083015b85811061411c57505081518151835281526020810191818503601f19018183031015614109576141019184916140b4565b905b906140b8565b92809461411692936140b4565b91614103565b80518560011461413a57634e487b7160e01b5f52605160045260245ffd5b8211614149575b6020016140d0565b60209283018051825182528252925061414156feda2b0f370bd2974923a71e73c465a6368d3708f6b738cc46b9a1ac650e1de010189ab7a9244df0848122154315af71fe140f3db0fe014031783b0946b8c9d2e302dd7bc7dec4dceedda775e58dd541e08a116c6c53815c0bd028192f7b626800cd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f03300f0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a0055435dd261a4b9b3364963f7738a7a662ad9c84396d64be3365284bb7f0a5041a164736f6c6343000825000af0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00",
+	Bin: "0x6080806040523460aa575f51602061596f5f395f51905f525460ff8160401c16609b576002600160401b03196001600160401b038216016049575b6040516158c090816100af8239f35b6001600160401b0319166001600160401b039081175f51602061596f5f395f51905f525581527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d290602090a15f80603a565b63f92ee8a960e01b5f5260045ffd5b5f80fdfe60806040526004361015610011575f80fd5b5f3560e01c8063010696421461037457806301ffc9a71461036f5780630d8e6e2c1461036a5780630f841d1414610365578063143b2deb1461036057806321df0da71461035b578063248a9ca31461035657806324ea54f41461035157806329ff07731461034c5780632acd9c38146103475780632cd5c20a146103425780632f2ff15d1461033d578063318e70281461033857806336568abe146103335780633ca7a3fe1461032e5780633f4ba83a146103295780634ccd4cbf146103245780634d0556671461031f5780635229a6001461031a578063526f3436146103155780635c975abb146103105780636221a54b1461030b57806367dffbb7146103065780637c297212146103015780637c4304ff146102fc5780638456cb59146102f757806384e5eed0146102f257806387cacc16146102ed5780638d928af8146102e857806391b7f5ed146102e357806391d14854146102de57806398d5fdca146102d9578063a12f1377146102d4578063a217fddf146102cf578063a282276e146102ca578063a5ea11da146102c5578063ac71abde146102c0578063bbabb1fe146102bb578063bd6b685e146102b6578063beadf957146102b1578063c50f31da146102ac578063c5358761146102a7578063c77aad34146102a2578063ca0ffb7c1461029d578063ca2c0cad14610298578063ce76756f14610293578063d547741f1461028e578063da3a5f7214610289578063e63ab1e914610284578063e80507251461027f578063f0a3a97c1461027a578063f72c0d8b14610275578063f922ac1d146102705763f9777a501461026b575f80fd5b61219f565b612125565b6120fe565b6120c4565b6120a8565b61206e565b611f77565b611efe565b611ee6565b611ebe565b611e88565b611e6e565b611d1e565b611ce7565b611bad565b611b91565b611adf565b611a6b565b611a44565b61180c565b6117f2565b61172c565b6116e2565b611684565b611660565b6114c5565b61130a565b6112c8565b611247565b6111c2565b611014565b610f0c565b610edf565b610eb1565b610e8d565b610d4b565b610d13565b610bca565b610b4c565b610abf565b610a77565b610918565b6108e3565b6108b0565b6107d9565b6106ec565b6106ac565b61066d565b610646565b61061f565b61054e565b61045d565b6103fd565b61038e565b6001600160a01b0381160361038a57565b5f80fd5b3461038a57604036600319011261038a576004356103ab81610379565b60243560255460ff8160a01c1690816103ea575b50156103d757806103cc57005b6103d591613469565b005b63e9d6016160e01b5f523360045260245ffd5b6001600160a01b0316331490505f6103bf565b3461038a57602036600319011261038a5760043563ffffffff60e01b811680910361038a57602090637965db0b60e01b8114908115610442575b506040519015158152f35b6301ffc9a760e01b1490505f610437565b5f91031261038a57565b3461038a575f36600319011261038a5760085460ff166104865760205f5b60ff60405191168152f35b6020600461047b565b805180835260209291819084018484015e5f828201840152601f01601f1916010190565b602081016020825282518091526040820191602060408360051b8301019401925f915b8383106104e557505050505090565b909192939460208061053f600193603f19868203018752608060608b51878060a01b03815116845265ffffffffffff86820151168685015265ffffffffffff6040820151166040850152015191816060820152019061048f565b970193019301919392906104d6565b3461038a575f36600319011261038a57601d5461056a8161235c565b9061057860405192836122f1565b808252610587601f199161235c565b015f5b8181106105f057825f5b81518110156105de57806105c26105bd6105af600194614f0a565b5f52601f60205260405f2090565b61247e565b6105cc8285612394565b526105d78184612394565b5001610594565b604051806105ec84826104b3565b0390f35b6020906040516105ff81612264565b5f81525f838201525f60408201526060808201528282860101520161058a565b3461038a575f36600319011261038a5760206040515f5160206157f45f395f51905f528152f35b3461038a575f36600319011261038a575f546040516001600160a01b039091168152602090f35b3461038a57602036600319011261038a5760206106a46004355f525f5160206158345f395f51905f52602052600160405f20015490565b604051908152f35b3461038a575f36600319011261038a5760206040515f5160206158945f395f51905f528152f35b61ffff81160361038a57565b35906106ea826106d3565b565b3461038a57602036600319011261038a57600435610709816106d3565b6107116134fb565b610719612891565b9290915061ffff81168061ffff84161115806107bb575b1561079a57505f805461ffff60a01b191660a083901b61ffff60a01b161790556040805161ffff928316815292821660208401529216918101919091527f0cc41d0f59d9a0337abbc3a136965fe2517990530285aaff7d2952ec6564a1bc9080606081015b0390a1005b8361ffff848193632b6658cb60e11b5f52600452166024521660445260645ffd5b5061ffff8416811115610730565b6004359060ff8216820361038a57565b3461038a57602036600319011261038a576107f26107c9565b61080b6107ff36366124c4565b60208151910120613726565b60ff811680151590816108a4575b5015610875576107957fa67e771ce07610c11a5a89177092c0ba254291d5f8ec8dcdb90f636bdbacdcdd91601c5464ff000000008260201b169064ff00000000191617601c556040519182918291909160ff6020820193169052565b6040516305519d6f60e51b815260206004820152600660248201526571756f72756d60d01b6044820152606490fd5b600f915011155f610819565b3461038a575f36600319011261038a57601c5460201c60ff16806108db575060405160018152602090f35b60209061047b565b3461038a57604036600319011261038a576103d560243560043561090682610379565b6109136107ff36366124c4565b61385b565b3461038a57602036600319011261038a576109b160043561093881610379565b6109456107ff36366124c4565b60206109825f546109766109646109608360ff9060d01c1690565b1590565b6025546001600160a01b03169061254c565b6001600160a01b031690565b604051630904524f60e41b81523060048201526001600160a01b03909116602482015292839081906044820190565b03816001600160a01b0385165afa908115610a72576109fc610795927f2e49a5810fda2439a23771848b4acec786b0a64d4de3d124ac57fc8739c38875945f91610a43575b506125a2565b602580546001600160a01b0319166001600160a01b0383161790555f805460ff60d01b1916600160d01b1790556040516001600160a01b0390911681529081906020820190565b610a65915060203d602011610a6b575b610a5d81836122f1565b81019061257f565b5f6109f6565b503d610a53565b612597565b3461038a57604036600319011261038a57600435602435610a9781610379565b336001600160a01b03821603610ab0576103d591613903565b63334bd91960e11b5f5260045ffd5b3461038a57602036600319011261038a57610ad86107c9565b60035460ff821681811015610b3a5750811015610b3557610b216105ec9160035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b016123e0565b60405191829160208352602083019061048f565b612373565b630682b14f60e41b5f5260045260245ffd5b3461038a575f36600319011261038a57610b64613557565b5f5160206158545f395f51905f525460ff811615610bbb5760ff19165f5160206158545f395f51905f52557f5db9ee0a495bf2e6ff9c91a7834c1ba4fdd244a5e8aa4e537bd38aeae4b073aa6020604051338152a1005b638dfc202b60e01b5f5260045ffd5b3461038a57602036600319011261038a57600435610be66135c6565b610bef8161395c565b602454826001600160601b038216149081610ceb575b506103d592610c1f9180610ca9575b8015610c3d5761264f565b610c285f602455565b610c306126a7565b610c386149c8565b6139df565b505f5160206157f45f395f51905f525f525f5160206158345f395f51905f52602052610ca4610c9d337f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e1205b9060018060a01b03165f5260205260405f2090565b5460ff1690565b61264f565b506023546001600160a01b03165f9081527f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e120602052604090205460ff16610c14565b65ffffffffffff915060601c16610e108101809111610d0e5742106103d5610c05565b6125d7565b3461038a575f36600319011261038a57610d2b613615565b60ff6008541615610d3857005b6008805462ffffff191662138802179055005b3461038a57602036600319011261038a57600435610d68816106d3565b610d756107ff36366124c4565b61ffff811680151580610e26575b15610df1577f967be5cd63952328b68c5c146422a132a3c2441c7b0ea761b7cfec3240beaa2b91610ddc610dc3610dbc610795946126c2565b61ffff1690565b62ffff006008549160081b169062ffff00191617600855565b60405161ffff90911681529081906020820190565b6040516305519d6f60e51b815260206004820152600c60248201526b6d61784368616e676542707360a01b6044820152606490fd5b50612710811115610d83565b9181601f8401121561038a578235916001600160401b03831161038a576020838186019501011161038a57565b602060031982011261038a57600435906001600160401b03821161038a57610e8991600401610e32565b9091565b3461038a576103d5610e9e36610e5f565b90610eac6107ff36366124c4565b613a5b565b3461038a575f36600319011261038a57602060ff5f5160206158545f395f51905f5254166040519015158152f35b3461038a575f36600319011261038a57602063ffffffff601c5416604051908152f35b8015150361038a57565b3461038a57604036600319011261038a57610f256107c9565b602435610f3181610f02565b610f396135c6565b8015610ff1575b60ff610f4a613bc2565b169160ff811692831015610fbe5781610fa77f849a4add75dd2da9e6576cd34ebd9fafa24f5f1de85639a0c2af7fc2ae7e4a0593610f96610fb99460ff165f52600b60205260405f2090565b9060ff801983541691151516179055565b60405190151581529081906020820190565b0390a2005b6040516305519d6f60e51b815260206004820152600a60248201526935b2bcab32b939b4b7b760b11b6044820152606490fd5b610ffe6107ff36366124c4565b610f40565b60e090606319011261038a57606490565b3461038a5761014036600319011261038a5760043561103281610379565b6024359061103f82610379565b6044356001600160401b03811161038a5761105e903690600401610e32565b61106736611003565b915f5160206158745f395f51905f5254946001600160401b036110a16110946109608960ff9060401c1690565b976001600160401b031690565b16801590816111ba575b60011490816111b0575b1590816111a7575b506111985761110094866110f760016001600160401b03195f5160206158745f395f51905f525416175f5160206158745f395f51905f5255565b6111635761276b565b61110657005b61113060ff60401b195f5160206158745f395f51905f5254165f5160206158745f395f51905f5255565b604051600181527fc7f505b2f371ae2175ee4913f4499e1f2633a7b5936321eed1cdaeb6115181d2908060208101610795565b611193600160401b60ff60401b195f5160206158745f395f51905f525416175f5160206158745f395f51905f5255565b61276b565b63f92ee8a960e01b5f5260045ffd5b9050155f6110bd565b303b1591506110b5565b8791506110ab565b3461038a57604036600319011261038a576103d56004356111e281610379565b602435906111ee613671565b61120b60ff5f5460d01c161560018060a01b03602554169061254c565b6040518281526001600160a01b038216907f6f07e6169c1653554eb707b6f6cd8f7ccf9cc29e54a0d8a71d9d5867d2057ac290602090a2613469565b3461038a575f36600319011261038a5761125f613557565b5f5160206158545f395f51905f525460ff81166112b95760019060ff1916175f5160206158545f395f51905f52557f62e78cea01bee320cd4e420270b5ea74000d11b0c9f74754ebdbfc544b05a2586020604051338152a1005b63d93c066560e01b5f5260045ffd5b3461038a575f36600319011261038a576105ec6112e3612891565b6040805161ffff948516815292841660208401529216918101919091529081906060820190565b3461038a57602036600319011261038a5760043561132781610379565b61132f6135c6565b61134060ff60255460a01c166128c8565b60018060a01b038116805f52600460205263ffffffff60405f209161136e83549360ff8560201c1690614be4565b929093168203611396575b6103d584611391856001600160401b038116156128de565b614057565b6001600160a01b0384165f90815260046020526040902091929091936113cc6113c3865463ffffffff1690565b63ffffffff1690565b855463ffffffff191663ffffffff86161786558418915f5b83811c80156114905790600161145192161561144c57875463ffffffff16811c600116156114565761142661141c8260018b01614bd4565b90549060031b1c90565b867f8e9e9ec9a9955ad2d73436bf98dae0a111631b78c00029b9f4973d4c9073cdd45f80a35b6141b5565b6113e4565b61146661141c8260018b01614bd4565b867faa83d2ae73881a41861f0a604955dcd924aa035814217fa96b67ea157d20883a5f80a36141b5565b5050916103d595506113919350939093166114ad575b9192611379565b6114c06001600160401b038216846153cd565b6114a6565b3461038a575f36600319011261038a576114dd612902565b506025546114f86001600160a01b0382169160a01c60ff1690565b5f5490919061150f906001600160a01b0316610976565b6040516370a0823160e01b815230600482015290602090829060249082905afa928315610a72576105ec936115a4925f91611631575b5061154e61413a565b6028549161158a61156660015461ffff9060301c1690565b94611581611572612312565b6001600160a01b039099168952565b15156020880152565b60408601526060850152608084015261ffff1660a0830152565b6115ac612962565b60c08201526040519182918291909161010061ffff604060c061012085019660018060a01b038151168652602081015115156020870152828101518387015260608101516060870152608081015160808701528360a08201511660a087015201516001600160601b0381511660c08601528260208201511660e0860152015116910152565b611653915060203d602011611659575b61164b81836122f1565b810190612953565b5f611545565b503d611641565b3461038a57602036600319011261038a576103d560043561167f6134fb565b6129c4565b3461038a57604036600319011261038a57602060ff6116d66024356004356116ab82610379565b5f525f5160206158345f395f51905f52845260405f209060018060a01b03165f5260205260405f2090565b54166040519015158152f35b3461038a575f36600319011261038a5760025465ffffffffffff8160601c16420390428211610d0e576001600160401b036040926001600160601b03845193168352166020820152f35b3461038a57606036600319011261038a5761174a6107ff36366124c4565b61175b60ff60255460a01c166128c8565b61271061ffff60243561176d816106d3565b1610156117b55761177c612b8a565b7fea6ab360357af80e85dece316bab3f725d3159c689608e528f72fb21c472ed8d604051806117aa81612bf4565b0390a16103d5613272565b6040516305519d6f60e51b81526020600482015260146024820152737461726765745574696c697a6174696f6e42707360601b6044820152606490fd5b3461038a575f36600319011261038a5760206040515f8152f35b3461038a576105ec7f369218bfcde6ec42d1b5ea78248cf95b505e00d279063b66ca5d57e8ea85cc7361183e36610e5f565b5f5160206158145f395f51905f525f525f5160206158345f395f51905f5260205261188f610960610c9d337fab71e3f32666744d246edff3f96e4bdafee2e9867098cdd118a979a7464786a8610c88565b6119bf575b6004811015806119b3575b6118a890612c3d565b6118c26118b6368385612507565b60208151910120614509565b9283916118ed836118e86118de825f52601f60205260405f2090565b5460d01c42101590565b612c72565b6118f683614db7565b506119066020601d541115612c8c565b61192f61192461191e6113c3601c5463ffffffff1690565b42612642565b65ffffffffffff1690565b9361198f61193c86612ca7565b611968611947612321565b3381529165ffffffffffff8916602084015265ffffffffffff166040830152565b611973368585612507565b606082015261198a865f52601f60205260405f2090565b612d4a565b6119a0604051928392339784612e77565b0390a36040519081529081906020820190565b5061080081111561189f565b6119c76135c6565b611894565b6106ea9092919260c08060e083019561ffff815116845261ffff602082015116602085015261ffff604082015116604085015261ffff606082015116606085015263ffffffff6080820151166080850152611a3460a082015160a086019063ffffffff169052565b01516001600160401b0316910152565b3461038a575f36600319011261038a576105ec611a5f612ec0565b604051918291826119cc565b3461038a57602036600319011261038a576004356001600160401b03811161038a573660238201121561038a5780600401356001600160401b03811161038a573660248260051b8401011161038a5760246103d59201612fb2565b63ffffffff81160361038a57565b35906106ea82611ac6565b3461038a57602036600319011261038a57600435611afc81611ac6565b611b096107ff36366124c4565b63ffffffff811662278d008111611b6357601c805463ffffffff1916909117905560405163ffffffff90911681527f98c16bc82d0966a125683b44a0de98dbf89dec4b77b9110ff6a3c79ac6a78ae4908060208101610795565b6040516305519d6f60e51b815260206004820152600560248201526464656c617960d81b6044820152606490fd5b3461038a57602036600319011261038a576103d560043561303c565b3461038a57602036600319011261038a57600435611bdf81611bda815f52601e60205260405f2054151590565b61323b565b5f818152601f602052604090208054611c00906001600160a01b0316610976565b3314908115611cd1575b8115611c54575b5015611c47575b611c218161480b565b7f7a168f30d6a7a3b7aa2e211c067c04bde31169a0f3171a98084508204bc560945f80a2005b611c4f6135c6565b611c18565b5f5160206158945f395f51905f525f525f5160206158345f395f51905f526020529050611ca4610c9d337f18476f5b3d6d00091ddd56161ac5e9ba807d29b59f48f8df98938ee352a7cf23610c88565b9081611cb2575b505f611c11565b611ccb9150611cc6600161096092016123e0565b614780565b5f611cab565b9050611ce1815460d01c42101590565b90611c0a565b3461038a57602036600319011261038a5760ff611d026107c9565b165f52600b602052602060ff60405f2054166040519015158152f35b3461038a57604036600319011261038a57600435611d3b816106d3565b60243590611d48826106d3565b611d556107ff36366124c4565b61ffff81169182151580611e60575b15611e2d57611e02611dbf610dbc7f0cc41d0f59d9a0337abbc3a136965fe2517990530285aaff7d2952ec6564a1bc95611db4611da2610dbc614043565b9161ffff871692818082119118021890565b818082109118021890565b5f805461ffff60a01b60a09390931b9290921665ffffffffffff60a01b1990921661ffff60c01b60c086901b161761ffff60b01b60b087901b1617919091179055565b5f546040805161ffff60a09390931c8316815293821660208501529116908201528060608101610795565b6040516305519d6f60e51b815260206004820152600a6024820152696d696e4665655261746560b01b6044820152606490fd5b5061ffff8116831115611d64565b3461038a575f36600319011261038a57602061047b613bc2565b3461038a575f36600319011261038a5761ffff60085460081c16612710036127108111610d0e5760209061ffff60405191168152f35b3461038a5760e036600319011261038a57611edc6107ff36366124c4565b6103d56004613f31565b3461038a575f36600319011261038a576103d5613272565b3461038a57604036600319011261038a576103d5602435600435611f2182610379565b5f5160206158945f395f51905f528114611f65575b611f60611f5b825f525f5160206158345f395f51905f52602052600160405f20015490565b6136e0565b613903565b611f726107ff36366124c4565b611f36565b3461038a57602036600319011261038a57600435611f93613671565b5f54602554611fb3906001600160a01b031660d083901c60ff161561254c565b611fbe821515613453565b6040518281527f32173d8e51cec3a6fe484b7a1c3febe760cdf96e03d4cca36a43563a4333e83860203392a260018060a01b031690604051906323b872dd60e01b5f52336004523060245260445260205f60648180865af160015f511481161561204f575b6040919091525f6060521561203457005b635274afe760e01b5f526001600160a01b031660045260245ffd5b6001811516612065573d15833b15151616612023565b503d5f823e3d90fd5b3461038a575f36600319011261038a5760206040517f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a8152f35b3461038a57602036600319011261038a576103d56004356137cf565b3461038a575f36600319011261038a5760206040517f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d078152f35b3461038a575f36600319011261038a5760206040515f5160206158145f395f51905f528152f35b3461038a5761010036600319011261038a5760043560e036602319011261038a576121536107ff36366124c4565b61215b612ec0565b60405161217e816121706020820194856119cc565b03601f1981018352826122f1565b51902003612190576103d56024613f31565b637e9d79c160e11b5f5260045ffd5b3461038a57602036600319011261038a576004356121bb6134fb565b61220e65ffffffffffff60206121d08461395c565b80516024805493909201516001600160901b03199093166001600160601b0391909116179290911660601b65ffffffffffff60601b16919091179055565b336001600160601b0360a01b60235416176023556040519081527f7c89db857f7b68bc38f2472be538be4eba685bc669fd331b1ec2b11eec9c2f1860203392a2005b634e487b7160e01b5f52604160045260245ffd5b608081019081106001600160401b0382111761227f57604052565b612250565b60e081019081106001600160401b0382111761227f57604052565b606081019081106001600160401b0382111761227f57604052565b61010081019081106001600160401b0382111761227f57604052565b602081019081106001600160401b0382111761227f57604052565b90601f801991011681019081106001600160401b0382111761227f57604052565b604051906106ea60e0836122f1565b604051906106ea6080836122f1565b604051906106ea6040836122f1565b604051906106ea6020836122f1565b906106ea60405192836122f1565b6001600160401b03811161227f5760051b60200190565b634e487b7160e01b5f52603260045260245ffd5b805115610b355760200190565b8051821015610b355760209160051b010190565b90600182811c921680156123d6575b60208310146123c257565b634e487b7160e01b5f52602260045260245ffd5b91607f16916123b7565b9060405191825f8254926123f3846123a8565b808452936001811690811561245c5750600114612418575b506106ea925003836122f1565b90505f9291925260205f20905f915b8183106124405750509060206106ea928201015f61240b565b6020919350806001915483858901015201910190918492612427565b9050602092506106ea94915060ff191682840152151560051b8201015f61240b565b9060405161248b81612264565b60606124bf600183958054828060a01b038116865265ffffffffffff8160a01c16602087015260d01c6040860152016123e0565b910152565b9190916001600160401b03811161227f576040516124ec601f8301601f1916602001826122f1565b8093828252821161038a5781815f9384602080950137010152565b9291926001600160401b03821161227f5760405191612530601f8201601f1916602001846122f1565b82948184528183011161038a578281602093845f960137010152565b156125545750565b630e0e876760e31b5f9081526001600160a01b0391909116600452602490fd5b51906106ea82610f02565b9081602091031261038a575161259481610f02565b90565b6040513d5f823e3d90fd5b156125a957565b6040516305519d6f60e51b81526020600482015260056024820152641d985d5b1d60da1b6044820152606490fd5b634e487b7160e01b5f52601160045260245ffd5b61271001908161271011610d0e57565b90610e108201809211610d0e57565b9060218201809211610d0e57565b9060018201809211610d0e57565b9060028201809211610d0e57565b6050019081605011610d0e57565b91908201809211610d0e57565b156126575750565b63601b19c960e11b5f5260045260245ffd5b634e487b7160e01b5f525f60045260245ffd5b906127108202918083046127101490151715610d0e57565b81810292918115918404141715610d0e57565b5f5b600781106126b45750565b5f600d8201556001016126a9565b61271003906127108211610d0e57565b5f19810191908211610d0e57565b91908203918211610d0e57565b156126f457565b6040516305519d6f60e51b815260206004820152600860248201526737b832b930ba37b960c11b6044820152606490fd5b1561272c57565b6040516305519d6f60e51b81526020600482015260056024820152643a37b5b2b760d91b6044820152606490fd5b906005811015610b355760051b0190565b936127c39390926127be92610eac9061278e6001600160a01b03891615156126ed565b6127a36001600160a01b0382163b1515612725565b60018060a01b03166001600160601b0360a01b5f5416175f55565b613f31565b6127cb614ba9565b6127d3614ba9565b6127dd60a061234e565b905f82525f5160206157f45f395f51905f5260208301527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760408301527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60608301525f5160206158145f395f51905f5260808301525f5b600581106128735750506008805462ffffff19166213880217905550565b8061288a836128846001948761275a565b5161385b565b5001612855565b5f5461ffff8160b01c169182156128b45761ffff808360a01c16939260c01c1690565b9150506128bf614043565b9060019060c890565b156128cf57565b6346a72a3160e11b5f5260045ffd5b156128e65750565b6001600160401b0390631c66a9fd60e11b5f521660045260245ffd5b6040519061290f82612284565b815f81525f60208201525f60408201525f60608201525f60808201525f60a082015260c0604051916129408361229f565b5f83525f60208401525f60408401520152565b9081602091031261038a575190565b6040519061296f8261229f565b81604061ffff6026546001600160601b0381168452818160601c16602085015260701c16910152565b1561299f57565b636f2f431160e01b5f52600f60045260245ffd5b6007811015610b3557600d01905f90565b6129cd8161395c565b90600160ff6129e2601c5460ff9060201c1690565b1611612aa2575b506002546001600160601b031680612a93575b505f5b60078110612a1157506106ea906139df565b80612a1d6001926129b3565b50805460c01c421015612a8d57612a8790612a5a612a4286516001600160601b031690565b9154916001600160601b03808085165b1691166144b0565b6001600160601b0380612a52612a7788516001600160601b031690565b9360601c6001600160601b031690565b016129ff565b50612a87565b612a9c906143b1565b5f6129fc565b90612b1190612ab8612ab333610976565b614e20565b50612ac8600f6020541115612998565b335f9081526022602052604090208151815460209093015165ffffffffffff60601b60609190911b166001600160901b03199093166001600160601b0390911617919091179055565b60405190815233907f4dfb055d584a4dcf9fd45b85487bb5e9b8663c0e2ca05846e88f4fbbd4dd450e90602090a2612b476141c3565b6001600160601b03612b6082516001600160601b031690565b1615612b6c575f6129e9565b50565b35612594816106d3565b6001600160601b0381160361038a57565b6001600160601b03600435612b9e81612b79565b166001600160601b03196026541617602655602435612bbc816106d3565b602654604435612bcb816106d3565b61ffff60701b9060701b169161ffff60601b9060601b169063ffffffff60601b19161717602655565b9060608201916001600160601b03600435612c0e81612b79565b16815261ffff602435612c20816106d3565b166020820152604061ffff604435612c37816106d3565b16910152565b15612c4457565b6040516305519d6f60e51b81526020600482015260056024820152641a5b9c1d5d60da1b6044820152606490fd5b15612c7a5750565b63197c793f60e21b5f5260045260245ffd5b15612c9357565b63646ed64b60e01b5f52602060045260245ffd5b65ffffffffffff621275009116019065ffffffffffff8211610d0e57565b91612cde9183549060031b91821b915f19901b19161790565b9055565b5f5b828110612cf057505050565b5f82820155600101612ce4565b91601f8211612d0b57505050565b808211612d1757505050565b6106ea925f5260205f20916020601f830160051c9210612d42575b601f82910160051c039101612ce2565b5f9150612d32565b8151602083015160408401516001600160a01b0390921660a09190911b65ffffffffffff60a01b161760d09190911b6001600160d01b0319161781556060909101518051909291600101906001600160401b03811161227f57612db781612db184546123a8565b84612cfd565b6020601f8211600114612df2578190612cde9394955f92612de7575b50508160011b915f199060031b1c19161790565b015190505f80612dd3565b601f19821690612e05845f5260205f2090565b915f5b818110612e3f57509583600195969710612e27575b505050811b019055565b01515f1960f88460031b161c191690555f8080612e1d565b9192602060018192868b015181550194019201612e08565b908060209392818452848401375f828201840152601f01601f1916010190565b60409065ffffffffffff61259495931681528160208201520191612e57565b61ffff1661ffff039061ffff8211610d0e57565b9061ffff8091169116039061ffff8211610d0e57565b5f60c0604051612ecf81612284565b8281528260208201528260408201528260608201528260808201528260a0820152015260405190612eff82612284565b6106ea6001549261ffff8416815261ffff8460101c166020820152612f3261ffff8560201c16604083019061ffff169052565b61ffff603085901c166060820190815263ffffffff604086901c16608083015293612f8a90612f7a9063ffffffff606082901c1660a085015260801c6001600160401b031690565b6001600160401b031660c0830152565b92612faa612f9f60255461ffff9060a81c1690565b825161ffff16612eaa565b61ffff169052565b91612fbb613615565b5f5b82811015612fe657600190612fe08160051b860135612fdb81610379565b61452e565b01612fbd565b50915050565b600954811015610b355760095f5260205f2001905f90565b8054821015610b35575f5260205f2001905f90565b634e487b7160e01b5f52602160045260245ffd5b6003111561303757565b613019565b5f5461304d9060d01c60ff166128c8565b60255460a081901c60ff166132375761309e6130856130796130a4936001600160401b039060b81c1690565b6001600160401b031690565b92613092846009546126e0565b90818082109118021890565b82612642565b80821061317c57506025805467ffffffffffffffff60b81b191660b883901b67ffffffffffffffff60b81b16179055600954116106ea5760258054600160a01b60ff60a01b198216179091556040516001600160a01b0390911680825261313c9161097691907f66a872561db77eb92ef3079a44a5af00c68c3a09e0976814a95bd91721f57c2f90602090a16001600160a01b031690565b803b1561038a575f8091600460405180948193634cfe66a560e11b83525af18015610a72576131685750565b806131765f6106ea936122f1565b80610453565b90806131bd6131a461318f600194612fec565b905460039190911b1c6001600160a01b031690565b6001600160a01b03165f90815260046020526040902090565b6101018101546001600160801b0381161590811561321d575b506132175780546131ee9060201c60ff165b60ff1690565b613209575061320261139161318f83612fec565b01906130a4565b613212906145c6565b613202565b50613202565b6002915060c01c60ff166132308161302d565b145f6131d6565b5050565b156132435750565b623d0d4760e01b5f5260045260245ffd5b811561325e570490565b634e487b7160e01b5f52601260045260245ffd5b60255460ff60a082901c1615612b6c5761328a61413a565b6026549061329f606083901c61ffff16610dbc565b906132a98161267c565b5f549093906132c0906001600160a01b0316610976565b6040516370a0823160e01b81523060048201529190602090839060249082905afa8015610a7257610dbc6133358661332761334e99613321613314613342976133219b6133489b5f92613432575b50612642565b8060011181600118021890565b90613254565b919082039182111580920290565b9360701c61ffff16919050565b90612694565b916126c2565b61339261338a61337d61337661336b60015461ffff9060301c1690565b9560a81c61ffff1690565b8095612eaa565b92613092610dbc85612e96565b9261ffff1690565b821461323757816133d66133b9610dbc6133f89561ffff80966133b3614886565b16612642565b61ffff60301b6001549160301b169061ffff60301b191617600155565b6025805461ffff60a81b19169290911660a81b61ffff60a81b16919091179055565b7faaa738a214df2796d5af96c7267388d89ab5d3dfce1793271f7e244740be2f4361342d610ddc60015461ffff9060301c1690565b0390a1565b61344c91925060203d6020116116595761164b81836122f1565b905f61330e565b1561345a57565b631f2a200560e01b5f5260045ffd5b613474821515613453565b5f546040516370a0823160e01b81523060048201526020816024816001600160a01b0386165afa908115610a72575f916134dc575b508084116134c657506106ea9291906001600160a01b03166148d0565b8363a17e11d560e01b5f5260045260245260445ffd5b6134f5915060203d6020116116595761164b81836122f1565b5f6134a9565b335f9081527f3ea854beb2150dc1b37dfd157cd9761ca9839801f8a9e6a9f5768b344526e120602052604090205460ff161561353357565b63e2517d3f60e01b5f52336004525f5160206157f45f395f51905f5260245260445ffd5b335f9081527f75442b0a96088b5456bc4ed01394c96a4feec0f883c9494257d76b96ab1c9b6b602052604090205460ff161561358f57565b63e2517d3f60e01b5f52336004527f65d7a28e3265b37a6474929f336521b332c1681b933f6cb9f3376673440d862a60245260445ffd5b335f9081527fb7db2dd08fcb62d0c9e08c51941cae53c267786a0b75803fb7960902fc8ef97d602052604090205460ff16156135fe57565b63e2517d3f60e01b5f52336004525f60245260445ffd5b335f9081527fab71e3f32666744d246edff3f96e4bdafee2e9867098cdd118a979a7464786a8602052604090205460ff161561364d57565b63e2517d3f60e01b5f52336004525f5160206158145f395f51905f5260245260445ffd5b335f9081527f1e8c4920ddc559c39a77379e501bd8d5349fc1b24d14b05de3e54d9cec19adb7602052604090205460ff16156136a957565b63e2517d3f60e01b5f52336004527f3496e2e73c4d42b75d702e60d9e48102720b8691234415963a5a857b86425d0760245260445ffd5b5f8181525f5160206158345f395f51905f526020908152604080832033845290915290205460ff16156137105750565b63e2517d3f60e01b5f523360045260245260445ffd5b61372f5f6136e0565b63ffffffff601c541615612b6c5761374690614509565b805f52601f60205265ffffffffffff8060405f206137728461376c835460d01c42101590565b1561323b565b5460a01c16168042106137af57506137898161480b565b7f1277662f4b42b8a4069e99fb5e41ce8919d3c621156090ac08fb11adbcec66f95f80a2565b90428203918211610d0e57637d3daf7b60e01b5f5260045260245260445ffd5b6137e55f5160206158145f395f51905f526136e0565b63ffffffff601c541615612b6c576137fc90614509565b805f52601f60205265ffffffffffff8060405f206138228461376c835460d01c42101590565b5460a01c161680421061383957506137898161480b565b428103908111610d0e57637d3daf7b60e01b5f5260049190915260245260445ffd5b5f8181525f5160206158345f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff166138fd575f8181525f5160206158345f395f51905f52602090815260408083206001600160a01b03861684529091529020805460ff1916600117905533916001600160a01b0316907f2f8788117e7eff1d82e926ec794901d17c78024a50270940304540a733656f0d5f80a4600190565b50505f90565b90612594915f5160206157f45f395f51905f5281036149285761392e6001600160a01b038316614f79565b50614928565b60405190604082018281106001600160401b0382111761227f576040525f6020838281520152565b613964613934565b50801515806139ce575b156139a0576001600160601b03806040519261398b6040856122f1565b161681524265ffffffffffff16602082015290565b6040516305519d6f60e51b8152602060048201526005602482015264707269636560d81b6044820152606490fd5b506001600160601b0381111561396e565b8051602091820151600280546001600160901b03191660609290921b65ffffffffffff60601b16919091176001600160601b039290921691821790556040519081527f66cbca4f3c64fecf1dcb9ce094abcf7f68c3450a1d4e3a8e917dd621edb4ebe09190a160ff5f5460d01c16613a5357565b6106ea613272565b9190613a678184614ade565b15613bb35760035460ff8111613b9c577fc4ec0383c068381e3a7149b02f10df4dd7a94a9aec7754a3835c25c3593ea51660ff6040519260208452169180613ab3602082018689612e57565b0390a2600354600160401b81101561227f57806001613ad792016003556003613004565b919091613b97576001600160401b03811161227f57613afa81612db184546123a8565b5f601f8211600114613b33578190612cde9394955f92613b285750508160011b915f199060031b1c19161790565b013590505f80612dd3565b601f19821694613b46845f5260205f2090565b915f5b878110613b7f575083600195969710613b6657505050811b019055565b01355f19600384901b60f8161c191690555f8080612e1d565b90926020600181928686013581550194019101613b49565b612669565b6306dfcc6560e41b5f52600860045260245260445ffd5b63fa62e17960e01b5f5260045ffd5b6003545f198101908111610d0e5760ff1690565b15613bdd57565b6040516305519d6f60e51b815260206004820152600e60248201526d6c6f616e546f56616c756542707360901b6044820152606490fd5b15613c1b57565b6040516305519d6f60e51b815260206004820152601760248201527f6c69717569646174696f6e5468726573686f6c644270730000000000000000006044820152606490fd5b3561259481611ac6565b15613c7257565b6040516305519d6f60e51b81526020600482015260096024820152686d617850696e41676560b81b6044820152606490fd5b15613cab57565b6040516305519d6f60e51b815260206004820152600b60248201526a6d6178507269636541676560a81b6044820152606490fd5b6001600160401b0381160361038a57565b3561259481613cdf565b15613d0157565b6040516305519d6f60e51b815260206004820152600f60248201526e6d696e4465706f73697456616c756560881b6044820152606490fd5b613e4260c06106ea928035613d4d816106d3565b60015461ffff63ffff00006020850135613d66816106d3565b60101b1692169063ffffffff19161717600155613daa6040820135613d8a816106d3565b60019065ffff0000000082549160201b169065ffff000000001916179055565b613dd7613db960608301612b6f565b60019061ffff60301b82549160301b169061ffff60301b1916179055565b613e08613de660808301613c61565b60019063ffffffff60401b82549160401b169063ffffffff60401b1916179055565b613e3c613e1760a08301613c61565b6001805463ffffffff60601b191660609290921b63ffffffff60601b16919091179055565b01613cf0565b6001805467ffffffffffffffff60801b191660809290921b67ffffffffffffffff60801b16919091179055565b35906106ea82613cdf565b6106ea9092919260c0613f238160e084019661ffff8135613e9a816106d3565b16855261ffff6020820135613eae816106d3565b16602086015261ffff6040820135613ec5816106d3565b166040860152613ee5613eda606083016106df565b61ffff166060870152565b613f01613ef460808301611ad4565b63ffffffff166080870152565b613f1d613f1060a08301611ad4565b63ffffffff1660a0870152565b01613e6f565b6001600160401b0316910152565b61400f7f6ee310a0ed7faeada349ebd4874afa8a95eac0e6ca08611c16ba5e5fb4fb986591613f90613f68610dbc60208401612b6f565b613f808161ffff613f7886612b6f565b161115613bd6565b801515908161401a575b50613c14565b613fac63ffffffff613fa460808401613c61565b161515613c6b565b613fc5613fbe6113c360a08401613c61565b1515613ca4565b613fe46001600160401b03613fdc60c08401613cf0565b161515613cfa565b613fec614886565b6025805461ffff60a81b1916905561400381613d39565b60405191829182613e7a565b0390a16106ea613272565b6140369150613342614031610dbc60408701612b6f565b6125eb565b6305f5e10010155f613f8a565b5f5460a01c61ffff16806125945750600590565b6001600160a01b0381165f9081526004602052604090205f5490919060d01c60ff16158015614115575b80156140f6575b613237576140f17f5ddcac8848e9572051be3abf16d4794d20963f2c8926bb72d83237034f8be406916140c36140bd85614cde565b946146d9565b6140d76140d285602854612642565b602855565b6040519384526001600160a01b0316929081906020820190565b0390a2565b5061010182015460029060c01c60ff1661410f8161302d565b14614088565b506001600160801b036141336101018401546001600160801b031690565b1615614081565b6027546001600160601b038116906141626001600160401b0361415b614d4c565b1683612694565b9060601c8103908111610d0e5764496cebb80090048101809111610d0e5790565b9061418d8261235c565b61419a60405191826122f1565b82815280926141ab601f199161235c565b0190602036910137565b5f198114610d0e5760010190565b6141cb613934565b602054906141d882614183565b906141e283614183565b915f5f6141fb6113c360015463ffffffff9060601c1690565b868210614313575050601c546142169060201c60ff166131e8565b9283821061430a5750926142936142e1936142cf6142b088614299876142936125949b6142456142d59b614e90565b5061424f8a614e90565b5061427961428c8261428561427f614267838b6126e0565b614279614273856126d2565b60011c90565b90612642565b87612394565b51976126e0565b9160011c90565b90612394565b51906142bc6142b06002546001600160601b031690565b6001600160601b031690565b8180821191180218818082109118021890565b966126e0565b5165ffffffffffff1690565b6142fb6142ec612330565b6001600160601b039094168452565b65ffffffffffff166020830152565b94505050505090565b909161433a6143218461544c565b6001600160a01b03165f90815260226020526040902090565b54614350606082901c65ffffffffffff16611924565b908361435c83426126e0565b116143a657916001600160601b0361439d926143806001956001600160601b031690565b9061438b888c612394565b52166143978688612394565b526141b5565b925b01906141fb565b50509160019061439f565b6106ea906143c560076102584204066129b3565b50906143d5825460c01c42101590565b8081159182614494575b614471575b90614450575b61441c575b506143fc613079426125fb565b81546001600160c01b031660c09190911b6001600160c01b031916179055565b81546bffffffffffffffffffffffff60601b191660609190911b6bffffffffffffffffffffffff60601b161781555f6143ef565b506001600160601b0380835460601c16166001600160601b038216116143ea565b83546bffffffffffffffffffffffff19166001600160601b0384161784556143e4565b506001600160601b038454166001600160601b038416106143df565b818110156145025780825b6127108202918083046127101490151715610d0e576144e49061ffff60085460081c1690612694565b116144ed575050565b63089e191b60e01b5f5260045260245260445ffd5b81816144bb565b60405160208101913383526040820152604081526145286060826122f1565b51902090565b6001600160a01b03165f818152600a602052604090205460ff16612b6c57805f52600a60205260405f20600160ff19825416179055600954600160401b81101561227f578060016145829201600955612fec565b81546001600160a01b0360039290921b91821b191692901b919091179055565b90600381101561303757815460ff60c01b191660c09190911b60ff60c01b16179055565b60275461010190910180546001600160801b03811692606081901c91906001600160601b03168281600160ff614609608087901c6001600160401b03168a612694565b9560c01c166146178161302d565b14614697575b50509161467661465b61465561464f614692956146496106ea9a60019a996146448c61302d565b612642565b95612642565b93614ea8565b92614ed9565b6001600160601b036027549181199060601b16911617602755565b6001600160601b03166001600160601b03196027541617602755565b6145a2565b915091939250848103908111610d0e5761467661465b61465561464f876146496106ea9a6146ca60019b6146929a6126e0565b999a509a50509550505061461d565b602754906001600160601b0382169160601c82906101018193019384546001600160801b038116600160ff61471c6001600160401b03808660801c161684612694565b9360c01c1661472a8161302d565b14614756575b505050509161469260029261467661465b6146556106ea976147518861302d565b614ea8565b919450919492508303928311610d0e578303928311610d0e5791906146928261467661465b614730565b60248101518151602481101592836147b2575b50508161479e575090565b5f5160206158945f395f51905f5291501490565b602001519192506001600160e01b0319821691600482106147eb575b50506001600160e01b03191663d547741f60e01b14905f80614793565b6001600160e01b031960049290920360031b82901b161690505f806147ce565b6148148161500a565b505f52601f602052600160405f205f81550161483081546123a8565b908161483a575050565b81601f5f931160011461484b575055565b8183526020832061486891601f0160051c84190190600101612ce2565b808252602082209081548360011b9084198560031b1c191617905555565b61488e614d4c565b6002805471ffffffffffffffffffffffffffffffffffff164260d01b6001600160d01b0319161760909290921b67ffffffffffffffff60901b16919091179055565b916040519163a9059cbb60e01b5f5260018060a01b031660045260245260205f60448180865af160015f5114811615614912575b604091909152156120345750565b6001811516612065573d15833b15151616614904565b5f8181525f5160206158345f395f51905f52602090815260408083206001600160a01b038616845290915290205460ff16156138fd575f8181525f5160206158345f395f51905f52602090815260408083206001600160a01b03861684529091529020805460ff1916905533916001600160a01b0316907ff6391f5c32d9c69d2a47ea670b442974b53935d1edc7fd64eb21e047a839171b5f80a4600190565b6020545f5b8181106149dc5750505f602055565b602054811015610b35577fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb8101545f908152602160205260408120556001016149cd565b60408051909190614a3183826122f1565b6001815291601f1901366020840137565b356001600160f01b0319811692919060028210614a5d575050565b6001600160f01b031960029290920360031b82901b16169150565b909291928360021161038a57831161038a57600201916001190190565b909291928360011161038a57831161038a57600101915f190190565b9093929384831161038a57841161038a578101920390565b9015610b355790565b90821015610b35570190565b9060218114614ba057614b0691614b2391614af9601e61235c565b91604051948593846122f1565b601e8352601f19614b17601e61235c565b013660208501376150da565b9190611cd960f21b6001600160f01b0319614b3e8584614a42565b1603614b995782614b5893614b5292614a78565b906150da565b600181149182614b6757505090565b600d60fb1b92506001600160f81b031991614b9491614b869190614ac9565b356001600160f81b03191690565b161490565b5050505f90565b6125949161508f565b60ff5f5160206158745f395f51905f525460401c1615614bc557565b631afcd79f60e31b5f5260045ffd5b610100821015610b355701905f90565b91909160ff83168015614cd457614bff600183019485615282565b9490928515159081614cc5575b50614c21575b50506001600160401b03169190565b905f915b818310614c325750614c12565b90919492600184871c16158015614ca7575b614c9d57614c8e600191614279614c82614c72614c6461141c8c89614bd4565b5f52600560205260405f2090565b5460c01c66ffffffffffffff1690565b66ffffffffffffff1690565b9381871b18955b019190614c25565b9294600190614c95565b50614cc0610960614cbb61141c8986614bd4565b6152dd565b614c44565b5460281c60ff1690505f614c0c565b505090505f905f90565b61010101546001600160801b0381169081156138fd576001600160401b0380614d05614d4c565b9260801c169116036001600160401b038111610d0e576001600160401b03614d2e911682612694565b600164496cebb8005f1983010401901515028101809111610d0e5790565b6002546001600160401b038160901c169061ffff60015460301c169060d01c4203428111610d0e57614d7d91612694565b8101809111610d0e576001600160401b038111614da0576001600160401b031690565b6306dfcc6560e41b5f52604060045260245260445ffd5b5f818152601e6020526040902054614e1b57601d54600160401b81101561227f57614e04614dee826001859401601d55601d613004565b819391549060031b91821b915f19901b19161790565b9055601d54905f52601e60205260405f2055600190565b505f90565b5f81815260216020526040902054614e1b57602054600160401b81101561227f5760018101602055602054811015610b355760205f527fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb01819055602054905f52602160205260405f2055600190565b61259460016020835160051b8401016020840161574a565b6001600160601b038111614ec2576001600160601b031690565b6306dfcc6560e41b5f52606060045260245260445ffd5b6001600160a01b038111614ef3576001600160a01b031690565b6306dfcc6560e41b5f5260a060045260245260445ffd5b601d54811015610b3557601d5f527f6d4407e7be21f808e6509aa9fa9143369579dd7d760fe20a2c09680fc146134f015490565b80548015614f65575f190190614f548282613004565b8154905f199060031b1b1916905555565b634e487b7160e01b5f52603160045260245ffd5b5f818152602160205260409020549081156138fd575f19820190828211610d0e576020545f19810193908411610d0e5783835f95614fd39503614fd9575b505050614fc46020614f3e565b6021905f5260205260405f2090565b55600190565b614fc4614ffb91614ff161141c615001956020613004565b9283916020613004565b90612cc5565b555f8080614fb7565b5f818152601e60205260409020549081156138fd575f19820190828211610d0e57601d545f19810193908411610d0e5783835f95614fd39503615064575b505050615055601d614f3e565b601e905f5260205260405f2090565b615055614ffb9161507c61141c61508695601d613004565b928391601d613004565b555f8080615048565b9015610b35576001600160f81b0319903516600160f91b81149081156150b3575090565b600360f81b14919050565b3590602081106150cc575090565b5f199060200360031b1b1690565b6022925f60015b846150eb8261260a565b1080615265575b156151955761512761511f61510683612618565b61511761511285612618565b61260a565b908888614ab1565b9190936141b5565b92600f84118015615182575b6151755761515161514b836151579461096094614a95565b906150be565b85615489565b61516a578561516591612642565b6150e1565b505050915050905f90565b5050505050915050905f90565b50615190610960838361508f565b615133565b9294509050826151a483612626565b1161525d576151bf6151b9614b868587614ac9565b60f81c90565b9060ff806151d46151b9614b8687898b614ad2565b9316921690826050109283615252575b508261523f575b505080615213575b1561520c579181615206610e8994612626565b91614ab1565b5050905f90565b50605760f91b6001600160f81b0319615238614b8661523185612618565b8688614ad2565b16146151f3565b61524a919250612634565b145f806151eb565b82101592505f6151e4565b505050905f90565b50602160ff61527b6151b9614b86858a8a614ad2565b16146150f2565b9060ff90604051926303a56daf60e51b845230600485015260248401521660448201526006606482015260405f608483610b7c5afa60403d1416156152cb57505f519060205190565b3d5f823e3d90fd5b6004111561303757565b905f915b6152f3815f52600c60205260405f2090565b549081159081806153c5575b6153955761530c9061559b565b938015615375575b80946020810151615324816152d3565b61532d816152d3565b1590811561535d575b5081615355575b5061534d57156152e157505f9150565b506001925050565b90505f61533d565b60a00151600663ffffffff909116101590505f615336565b5060016020850151615386816152d3565b61538f816152d3565b14615314565b90506153bf9293506153ba91506153aa614a20565b906153b482612387565b5261563a565b6156ad565b90501590565b5084156152ff565b60018060a01b031690815f52600460205264e8d4a5100061540e6154096153f660405f20614cde565b936001600160601b036002541690612694565b61267c565b04810390811115028061541f575050565b60207f5b10f3e7864ee186745f5a6d22683eae47b2b416f3dbe9859ccfd7249fac749f91604051908152a2565b602054811015610b355760205f527fc97bfaf2f8ee708c303a06d134f5ecd8389ae0432af62dc132a24118292866bb01546001600160a01b031690565b905f5b6154968184612394565b511515806154d5575b156154b2576154ad906141b5565b61548c565b919091826154c08284612394565b5114614b99576154cf91612394565b52600190565b50816154e18285612394565b51141561549f565b5190600482101561038a57565b51906106ea82613cdf565b51906106ea82611ac6565b908161010091031261038a5761559360e06040519261552a846122ba565b8051845261553a602082016154e9565b602085015261554b604082016154f6565b60408501526060810151606085015261556660808201615501565b608085015261557760a08201615501565b60a085015261558860c08201612574565b60c085015201615501565b60e082015290565b6101006155f9915f60e06040516155b1816122ba565b8281528260208201528260408201528260608201528260808201528260a08201528260c0820152015260405180938192631e1df87360e31b8352600483019190602083019252565b0381610b7c5afa908115610a72575f91615611575090565b61259491506101003d8111615633575b61562b81836122f1565b81019061550c565b503d615621565b6060604051615648816122d6565b525f80825160051b60405193634178e3bb60e01b8552602060048601526020820190602486015e8160448286010152601f801991011660440183610b7c5afa156152cb573d601f1981016020833e8101601f19016040526156a761233f565b90815290565b5f915f916102008151511161573357516020815160051b82010160208201915b8183106156d957505050565b909194855163ffffffff8160601c1660646006821091108260a81c16600183600b1a181717615719576001600160401b031601946040905b0191906156cd565b5094936040906001601f198488030160061c1b1794615711565b515163bb27a8e960e01b5f5260011c60045260245ffd5b9190915b60208184031161575d57505050565b80518190602083015b8581106157b257505081518151835281526020810191818503601f1901818303101561579f5761579791849161574a565b905b9061574e565b9280946157ac929361574a565b91615799565b8051856001146157d057634e487b7160e01b5f52605160045260245ffd5b82116157df575b602001615766565b6020928301805182518252825292506157d756feda2b0f370bd2974923a71e73c465a6368d3708f6b738cc46b9a1ac650e1de010189ab7a9244df0848122154315af71fe140f3db0fe014031783b0946b8c9d2e302dd7bc7dec4dceedda775e58dd541e08a116c6c53815c0bd028192f7b626800cd5ed15c6e187e77e9aee88184c21f4f2182ab5827cb3b7e07fbedcd63f03300f0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a0055435dd261a4b9b3364963f7738a7a662ad9c84396d64be3365284bb7f0a5041a164736f6c6343000825000af0c57e16840df040f15088dc2f81fe391c3923bec73e23a9662efc9c229c6a00",
 }
 
 // LendAdministration is an auto generated Go binding around an Ethereum contract.
@@ -6253,6 +6794,1581 @@ func LendProxyFailedCallErrorID() common.Hash {
 func (lendProxy *LendProxy) UnpackFailedCallError(raw []byte) (*LendProxyFailedCall, error) {
 	out := new(LendProxyFailedCall)
 	if err := lendProxy.abi.UnpackIntoInterface(out, "FailedCall", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultMetaData contains all meta data concerning the LendVault contract.
+var LendVaultMetaData = bind.MetaData{
+	ABI: "[{\"inputs\":[{\"internalType\":\"contractLendAccounting\",\"name\":\"lend\",\"type\":\"address\"},{\"internalType\":\"contractIERC20\",\"name\":\"token\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"initialHolder\",\"type\":\"address\"}],\"stateMutability\":\"nonpayable\",\"type\":\"constructor\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"allowance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientAllowance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"balance\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"needed\",\"type\":\"uint256\"}],\"name\":\"ERC20InsufficientBalance\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"approver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidApprover\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"ERC20InvalidReceiver\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"ERC20InvalidSpender\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"max\",\"type\":\"uint256\"}],\"name\":\"ERC4626ExceededMaxDeposit\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"max\",\"type\":\"uint256\"}],\"name\":\"ERC4626ExceededMaxMint\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"max\",\"type\":\"uint256\"}],\"name\":\"ERC4626ExceededMaxRedeem\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"internalType\":\"uint256\",\"name\":\"max\",\"type\":\"uint256\"}],\"name\":\"ERC4626ExceededMaxWithdraw\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"NotLend\",\"type\":\"error\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"SafeERC20FailedOperation\",\"type\":\"error\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Approval\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"}],\"name\":\"Deposit\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"Transfer\",\"type\":\"event\"},{\"anonymous\":false,\"inputs\":[{\"indexed\":true,\"internalType\":\"address\",\"name\":\"sender\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"},{\"indexed\":true,\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"indexed\":false,\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"}],\"name\":\"Withdraw\",\"type\":\"event\"},{\"inputs\":[],\"name\":\"INITIAL_HOLDER\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"LEND\",\"outputs\":[{\"internalType\":\"contractLendAccounting\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"}],\"name\":\"allowance\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"spender\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"approve\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"asset\",\"outputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"account\",\"type\":\"address\"}],\"name\":\"balanceOf\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"}],\"name\":\"convertToAssets\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"}],\"name\":\"convertToShares\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"decimals\",\"outputs\":[{\"internalType\":\"uint8\",\"name\":\"\",\"type\":\"uint8\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"deposit\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"lend\",\"type\":\"address\"},{\"internalType\":\"contractIERC20\",\"name\":\"token\",\"type\":\"address\"}],\"name\":\"isVaultOf\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"\",\"type\":\"address\"}],\"name\":\"maxDeposit\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"maxMint\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"maxRedeem\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"maxWithdraw\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"}],\"name\":\"mint\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"mintInitialShares\",\"outputs\":[],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"name\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"}],\"name\":\"previewDeposit\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"}],\"name\":\"previewMint\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"}],\"name\":\"previewRedeem\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"}],\"name\":\"previewWithdraw\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"shares\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"redeem\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"symbol\",\"outputs\":[{\"internalType\":\"string\",\"name\":\"\",\"type\":\"string\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalAssets\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[],\"name\":\"totalSupply\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"view\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transfer\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"address\",\"name\":\"from\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"to\",\"type\":\"address\"},{\"internalType\":\"uint256\",\"name\":\"value\",\"type\":\"uint256\"}],\"name\":\"transferFrom\",\"outputs\":[{\"internalType\":\"bool\",\"name\":\"\",\"type\":\"bool\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"},{\"inputs\":[{\"internalType\":\"uint256\",\"name\":\"assets\",\"type\":\"uint256\"},{\"internalType\":\"address\",\"name\":\"receiver\",\"type\":\"address\"},{\"internalType\":\"address\",\"name\":\"owner\",\"type\":\"address\"}],\"name\":\"withdraw\",\"outputs\":[{\"internalType\":\"uint256\",\"name\":\"\",\"type\":\"uint256\"}],\"stateMutability\":\"nonpayable\",\"type\":\"function\"}]",
+	ID:  "LendVault",
+	Bin: "0x61010060405234610452576119b36060813803918261001d81610456565b938492833981010312610452578051906001600160a01b0382168203610452576020810151906001600160a01b03821682036104525760400151906001600160a01b03821690818303610452576100746040610456565b6011815270446f6c6d656e204c656e6420536861726560781b602082015261009c6040610456565b6003815262444c5360e81b6020820152815190916001600160401b03821161034d5760035490600182811c92168015610448575b602083101461032f5781601f8493116103d2575b50602090601f831160011461036c575f92610361575b50508160011b915f199060031b1c1916176003555b8051906001600160401b03821161034d5760045490600182811c92168015610343575b602083101461032f5781601f8493116102b9575b50602090601f8311600114610253575f92610248575b50508160011b915f199060031b1c1916176004555b63313ce56760e01b5f5260205f600481845afa5f5190601f3d1116610100821016801561023f57025b60a052608052801561022d575060e05260c052604051611537908161047c82396080518181816105f9015281816106e101526110cb015260a0518161076a015260c05181818161016d0152818161037e015281816105b801528181610bc201528181610c5a01528181610d9001528181610e0e015281816110f501526112e9015260e0518181816103cf01526107250152f35b63ec442f0560e01b5f5260045260245ffd5b5050601261019a565b015190505f8061015c565b60045f9081528281209350601f198516905b8181106102a15750908460019594939210610289575b505050811b01600455610171565b01515f1960f88460031b161c191690555f808061027b565b92936020600181928786015181550195019301610265565b828111156101465760045f52909150601f830160051c7f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b60208510610327575b849392601f0160051c82900391015f5b828110610317575050610146565b5f81830155859450600101610309565b5f91506102f9565b634e487b7160e01b5f52602260045260245ffd5b91607f1691610132565b634e487b7160e01b5f52604160045260245ffd5b015190505f806100fa565b60035f9081528281209350601f198516905b8181106103ba57509084600195949392106103a2575b505050811b0160035561010f565b01515f1960f88460031b161c191690555f8080610394565b9293602060018192878601518155019501930161037e565b828111156100e45760035f52909150601f830160051c7fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b60208510610440575b849392601f0160051c82900391015f5b8281106104305750506100e4565b5f81830155859450600101610422565b5f9150610412565b91607f16916100d0565b5f80fd5b6040519190601f01601f191682016001600160401b0381118382101761034d5760405256fe60806040526004361015610011575f80fd5b5f3560e01c806301e1d1141461097757806306fdde03146108bc57806307a2d13a146106c7578063095ea7b3146108145780630a28a477146107f657806318160ddd146107d957806323b872dd146107a1578063313ce5671461075457806331bd5bfd1461071057806338d52e0f146106cc578063402d267d146102435780634cdad506146106c75780636e553f651461066157806370a082311461062a578063904524f01461058557806394bf804d1461052057806395d89b411461041c57806399fccd4a1461036c578063a9059cbb1461033b578063b3d7f6b91461031d578063b460af94146102c2578063ba08765214610267578063c63d75b614610243578063c6e6f592146101a0578063ce96cb7714610220578063d905777e146101f5578063dd62ed3e146101a5578063ef8b30f7146101a05763f301e78114610158575f80fd5b3461019c575f36600319011261019c576040517f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03168152602090f35b5f80fd5b610a3f565b3461019c57604036600319011261019c576101be6109d9565b6101c66109ef565b6001600160a01b039182165f908152600160209081526040808320949093168252928352819020549051908152f35b3461019c57602036600319011261019c5760206102186102136109d9565b610df8565b604051908152f35b3461019c57602036600319011261019c57602061021861023e6109d9565b610d5f565b3461019c57602036600319011261019c5761025c6109d9565b506020610218610c4b565b3461019c5761027536610a05565b909161028082610df8565b8082116102a157508060209361029861021893610ed7565b93849133611268565b91632e52afbb60e21b5f5260018060a01b031660045260245260445260645ffd5b3461019c576102d036610a05565b90916102db82610d5f565b8082116102fc5750602092816102f361021893610f00565b93849233611268565b91633fa733bb60e21b5f5260018060a01b031660045260245260445260645ffd5b3461019c57602036600319011261019c576020610218600435610ea7565b3461019c57604036600319011261019c576103616103576109d9565b6024359033611002565b602060405160018152f35b3461019c575f36600319011261019c577f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03163303610409576103b4610bac565b620f4240908181029181830414901517156103f5576103f3907f000000000000000000000000000000000000000000000000000000000000000061120b565b005b634e487b7160e01b5f52601160045260245ffd5b630162aa1960e11b5f523360045260245ffd5b3461019c575f36600319011261019c576040515f6004548060011c90600181168015610516575b602083108114610502578285529081156104de5750600114610480575b61047c8361047081850382610a5d565b60405191829182610991565b0390f35b91905060045f527f8a35acfbc15ff81a39ae7d344fd709f28e8600b4aa8c65c6b64bfe7fe36bd19b915f905b8082106104c457509091508101602001610470610460565b9192600181602092548385880101520191019092916104ac565b60ff191660208086019190915291151560051b840190910191506104709050610460565b634e487b7160e01b5f52602260045260245ffd5b91607f1691610443565b3461019c57604036600319011261019c5760043561053c6109ef565b90610545610c4b565b808211610564576020836102188461055c81610ea7565b8093336110bf565b9163284ff66760e01b5f5260018060a01b031660045260245260445260645ffd5b3461019c57604036600319011261019c5761059e6109d9565b6024356001600160a01b0381169081900361019c576020917f00000000000000000000000000000000000000000000000000000000000000006001600160a01b0390811691161490816105f7575b506040519015158152f35b7f00000000000000000000000000000000000000000000000000000000000000006001600160a01b0316149050826105ec565b3461019c57602036600319011261019c576001600160a01b0361064b6109d9565b165f525f602052602060405f2054604051908152f35b3461019c57604036600319011261019c5760043561067d6109ef565b90610686610c4b565b8082116106a6575061021860209261069d83610f30565b928391336110bf565b91633c8097d960e11b5f5260018060a01b031660045260245260445260645ffd5b6109bb565b3461019c575f36600319011261019c576040517f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03168152602090f35b3461019c575f36600319011261019c576040517f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03168152602090f35b3461019c575f36600319011261019c57600660ff7f0000000000000000000000000000000000000000000000000000000000000000160160ff81116103f55760209060ff60405191168152f35b3461019c57606036600319011261019c576103616107bd6109d9565b6107c56109ef565b604435916107d4833383610f5f565b611002565b3461019c575f36600319011261019c576020600254604051908152f35b3461019c57602036600319011261019c576020610218600435610f00565b3461019c57604036600319011261019c5761082d6109d9565b6024359033156108a9576001600160a01b031690811561089657335f52600160205260405f20825f526020528060405f20556040519081527f8c5be1e5ebec7d5bd14f71427d1e84f3dd0314c0f7b2291e5b200ac8c7c3b92560203392a3602060405160018152f35b634a1406b160e11b5f525f60045260245ffd5b63e602df0560e01b5f525f60045260245ffd5b3461019c575f36600319011261019c576040515f6003548060011c9060018116801561096d575b602083108114610502578285529081156104de575060011461090f5761047c8361047081850382610a5d565b91905060035f527fc2575a0e9e593c00f959f8c92f12db2869c3395a3b0502d05e2516446f71f85b915f905b80821061095357509091508101602001610470610460565b91926001816020925483858801015201910190929161093b565b91607f16916108e3565b3461019c575f36600319011261019c576020610218610bac565b602060409281835280519182918282860152018484015e5f828201840152601f01601f1916010190565b3461019c57602036600319011261019c576020610218600435610ed7565b600435906001600160a01b038216820361019c57565b602435906001600160a01b038216820361019c57565b606090600319011261019c57600435906024356001600160a01b038116810361019c57906044356001600160a01b038116810361019c5790565b3461019c57602036600319011261019c576020610218600435610f30565b90601f8019910116810190811067ffffffffffffffff821117610a7f57604052565b634e487b7160e01b5f52604160045260245ffd5b5190811515820361019c57565b519061ffff8216820361019c57565b80910390610120821261019c576040519160e0830183811067ffffffffffffffff821117610a7f576040528151906001600160a01b038216820361019c576060918452610afe60208401610a93565b602085015260408301516040850152818301518285015260808301516080850152610b2b60a08401610aa0565b60a085015260bf19011261019c57604051906060820182811067ffffffffffffffff821117610a7f5760405260c08101516bffffffffffffffffffffffff8116810361019c57610b9291610100918452610b8760e08201610aa0565b602085015201610aa0565b604082015260c082015290565b919082018092116103f557565b6040516311b2515f60e31b8152610120816004817f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03165afa8015610c4057610c0e915f91610c11575b506060604082015191015190610b9f565b90565b610c3391506101203d8111610c39575b610c2b8183610a5d565b810190610aaf565b5f610bfd565b503d610c21565b6040513d5f823e3d90fd5b6040516311b2515f60e31b81527f00000000000000000000000000000000000000000000000000000000000000006001600160a01b031661012082600481845afa918215610c40575f92610d3e575b50602082015115159182610d2a575b5081610cbf575b5015610cbb575f1990565b5f90565b604051635c975abb60e01b81529150602090829060049082905afa908115610c40575f91610cf0575b50155f610cb0565b90506020813d602011610d22575b81610d0b60209383610a5d565b8101031261019c57610d1c90610a93565b5f610ce8565b3d9150610cfe565b516001600160a01b0316301491505f610ca9565b610d589192506101203d8111610c3957610c2b8183610a5d565b905f610c9a565b60018060a01b03165f525f602052610d7a60405f2054610ed7565b6040516311b2515f60e31b8152610120816004817f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03165afa8015610c40576040915f91610dd9575b50015190818082109118021890565b610df291506101203d8111610c3957610c2b8183610a5d565b5f610dca565b6040516311b2515f60e31b8152610120816004817f00000000000000000000000000000000000000000000000000000000000000006001600160a01b03165afa8015610c40576040915f91610e88575b5001519060018060a01b031690815f525f60205280610e6a60405f2054610ed7565b11610e7e57505f525f60205260405f205490565b610c0e9150610f30565b610ea191506101203d8111610c3957610c2b8183610a5d565b5f610e48565b610eaf610bac565b600181018091116103f557610c0e91600191610ed1600254620f424090610b9f565b91611419565b610edf610bac565b600181018091116103f557610c0e915f91610ed1600254620f424090610b9f565b610f10600254620f424090610b9f565b90610f19610bac565b600181018091116103f557610c0e92600192611419565b610f40600254620f424090610b9f565b90610f49610bac565b600181018091116103f557610c0e925f92611419565b6001600160a01b039081165f818152600160209081526040808320948616835293905291909120549291905f198410610f99575b50505050565b828410610fdf5780156108a9576001600160a01b03821615610896575f52600160205260405f209060018060a01b03165f5260205260405f20910390555f808080610f93565b508290637dc7a0d960e11b5f5260018060a01b031660045260245260445260645ffd5b6001600160a01b03169081156110ac576001600160a01b031691821561109957815f525f60205260405f205481811061108057817fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef92602092855f525f84520360405f2055845f525f825260405f20818154019055604051908152a3565b8263391434e360e21b5f5260045260245260445260645ffd5b63ec442f0560e01b5f525f60045260245ffd5b634b637e8f60e11b5f525f60045260245ffd5b90919260018060a01b037f0000000000000000000000000000000000000000000000000000000000000000169260018060a01b037f000000000000000000000000000000000000000000000000000000000000000016604051936323b872dd60e01b5f5260018060a01b03169485600452816024528660445260205f60648180855af160015f51148116156111ec575b856040525f606052156111da5750803b1561019c57836004815f809463ce76756f60e01b83525af1918215610c40577fdcbc1c05240f31ff3ad067ef1ee35ce4997762752e3a095284754544f4c709d7936040936111ca575b506111b3818361120b565b825195865260208601526001600160a01b031693a3565b5f6111d491610a5d565b5f6111a8565b635274afe760e01b5f5260045260245ffd5b600181151661120257813b15153d15161661114f565b853d5f823e3d90fd5b6001600160a01b0316908115611099577fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef60208261124c5f94600254610b9f565b60025584845283825260408420818154019055604051908152a3565b6001600160a01b03808416959294908216939092918290878603611408575b5050505f85156110ac57855f525f60205260405f20548281106113ed578290875f525f6020520360405f205581600254036002555f867fddf252ad1be2c89b69c2b068fc378daa952ba7f163c4a11628f55a4df523b3ef6020604051868152a37f00000000000000000000000000000000000000000000000000000000000000006001600160a01b0316803b1561019c5760405162834b2160e11b81526001600160a01b039096166004870181905260248701859052955f8160448183865af18015610c40576113d8575b50803b156113d45781809160046040518094819363ce76756f60e01b83525af180156113c9576113b1575b50507ffbde797d201c681b91056529119e0b02407c7bb96a4a2c75c01fc9667232c8db9160409182519182526020820152a4565b6113bc828092610a5d565b6113c6578061137d565b80fd5b6040513d84823e3d90fd5b5080fd5b6113e59192505f90610a5d565b5f905f611352565b90508563391434e360e21b5f5260045260245260445260645ffd5b61141192610f5f565b5f8181611287565b929161142681838661148b565b92600481101561147757600180911614918261144c575b5050610c0e9250151590610b9f565b908092501561146357610c0e930915155f8061143d565b634e487b7160e01b5f52601260045260245ffd5b634e487b7160e01b5f52602160045260245ffd5b90915f19838309928083029283808610950394808603951461151c57848311156115045790829109815f0382168092046002816003021880820260020302808202600203028082026002030280820260020302808202600203028091026002030293600183805f03040190848311900302920304170290565b82634e487b715f52156003026011186020526024601cfd5b50508092501561146357049056fea164736f6c6343000825000a",
+}
+
+// LendVault is an auto generated Go binding around an Ethereum contract.
+type LendVault struct {
+	abi abi.ABI
+}
+
+// GetABI returns the ABI associated with this contract binding.
+func (c *LendVault) GetABI() abi.ABI {
+	return c.abi
+}
+
+// NewLendVault creates a new instance of LendVault.
+func NewLendVault() *LendVault {
+	parsed, err := LendVaultMetaData.ParseABI()
+	if err != nil {
+		panic(errors.New("invalid ABI: " + err.Error()))
+	}
+	return &LendVault{abi: *parsed}
+}
+
+// Instance creates a wrapper for a deployed contract instance at the given address.
+// Use this to create the instance object passed to abigen v2 library functions Call, Transact, etc.
+func (c *LendVault) Instance(backend bind.ContractBackend, addr common.Address) *bind.BoundContract {
+	return bind.NewBoundContract(addr, c.abi, backend, backend, backend)
+}
+
+// PackConstructor is the Go binding used to pack the parameters required for
+// contract deployment.
+//
+// Solidity: constructor(address lend, address token, address initialHolder) returns()
+func (lendVault *LendVault) PackConstructor(lend common.Address, token common.Address, initialHolder common.Address) []byte {
+	enc, err := lendVault.abi.Pack("", lend, token, initialHolder)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// PackINITIALHOLDER is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x31bd5bfd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function INITIAL_HOLDER() view returns(address)
+func (lendVault *LendVault) PackINITIALHOLDER() []byte {
+	enc, err := lendVault.abi.Pack("INITIAL_HOLDER")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackINITIALHOLDER is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x31bd5bfd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function INITIAL_HOLDER() view returns(address)
+func (lendVault *LendVault) TryPackINITIALHOLDER() ([]byte, error) {
+	return lendVault.abi.Pack("INITIAL_HOLDER")
+}
+
+// UnpackINITIALHOLDER is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x31bd5bfd.
+//
+// Solidity: function INITIAL_HOLDER() view returns(address)
+func (lendVault *LendVault) UnpackINITIALHOLDER(data []byte) (common.Address, error) {
+	out, err := lendVault.abi.Unpack("INITIAL_HOLDER", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackLEND is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf301e781.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function LEND() view returns(address)
+func (lendVault *LendVault) PackLEND() []byte {
+	enc, err := lendVault.abi.Pack("LEND")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackLEND is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xf301e781.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function LEND() view returns(address)
+func (lendVault *LendVault) TryPackLEND() ([]byte, error) {
+	return lendVault.abi.Pack("LEND")
+}
+
+// UnpackLEND is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xf301e781.
+//
+// Solidity: function LEND() view returns(address)
+func (lendVault *LendVault) UnpackLEND(data []byte) (common.Address, error) {
+	out, err := lendVault.abi.Unpack("LEND", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (lendVault *LendVault) PackAllowance(owner common.Address, spender common.Address) []byte {
+	enc, err := lendVault.abi.Pack("allowance", owner, spender)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAllowance is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xdd62ed3e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (lendVault *LendVault) TryPackAllowance(owner common.Address, spender common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("allowance", owner, spender)
+}
+
+// UnpackAllowance is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xdd62ed3e.
+//
+// Solidity: function allowance(address owner, address spender) view returns(uint256)
+func (lendVault *LendVault) UnpackAllowance(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("allowance", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (lendVault *LendVault) PackApprove(spender common.Address, value *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("approve", spender, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackApprove is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x095ea7b3.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (lendVault *LendVault) TryPackApprove(spender common.Address, value *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("approve", spender, value)
+}
+
+// UnpackApprove is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x095ea7b3.
+//
+// Solidity: function approve(address spender, uint256 value) returns(bool)
+func (lendVault *LendVault) UnpackApprove(data []byte) (bool, error) {
+	out, err := lendVault.abi.Unpack("approve", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackAsset is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x38d52e0f.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function asset() view returns(address)
+func (lendVault *LendVault) PackAsset() []byte {
+	enc, err := lendVault.abi.Pack("asset")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackAsset is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x38d52e0f.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function asset() view returns(address)
+func (lendVault *LendVault) TryPackAsset() ([]byte, error) {
+	return lendVault.abi.Pack("asset")
+}
+
+// UnpackAsset is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x38d52e0f.
+//
+// Solidity: function asset() view returns(address)
+func (lendVault *LendVault) UnpackAsset(data []byte) (common.Address, error) {
+	out, err := lendVault.abi.Unpack("asset", data)
+	if err != nil {
+		return *new(common.Address), err
+	}
+	out0 := *abi.ConvertType(out[0], new(common.Address)).(*common.Address)
+	return out0, nil
+}
+
+// PackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (lendVault *LendVault) PackBalanceOf(account common.Address) []byte {
+	enc, err := lendVault.abi.Pack("balanceOf", account)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackBalanceOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x70a08231.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (lendVault *LendVault) TryPackBalanceOf(account common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("balanceOf", account)
+}
+
+// UnpackBalanceOf is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x70a08231.
+//
+// Solidity: function balanceOf(address account) view returns(uint256)
+func (lendVault *LendVault) UnpackBalanceOf(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("balanceOf", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackConvertToAssets is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07a2d13a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function convertToAssets(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) PackConvertToAssets(shares *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("convertToAssets", shares)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackConvertToAssets is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x07a2d13a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function convertToAssets(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) TryPackConvertToAssets(shares *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("convertToAssets", shares)
+}
+
+// UnpackConvertToAssets is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x07a2d13a.
+//
+// Solidity: function convertToAssets(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) UnpackConvertToAssets(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("convertToAssets", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackConvertToShares is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc6e6f592.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function convertToShares(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) PackConvertToShares(assets *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("convertToShares", assets)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackConvertToShares is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc6e6f592.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function convertToShares(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) TryPackConvertToShares(assets *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("convertToShares", assets)
+}
+
+// UnpackConvertToShares is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc6e6f592.
+//
+// Solidity: function convertToShares(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) UnpackConvertToShares(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("convertToShares", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function decimals() view returns(uint8)
+func (lendVault *LendVault) PackDecimals() []byte {
+	enc, err := lendVault.abi.Pack("decimals")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDecimals is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x313ce567.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function decimals() view returns(uint8)
+func (lendVault *LendVault) TryPackDecimals() ([]byte, error) {
+	return lendVault.abi.Pack("decimals")
+}
+
+// UnpackDecimals is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x313ce567.
+//
+// Solidity: function decimals() view returns(uint8)
+func (lendVault *LendVault) UnpackDecimals(data []byte) (uint8, error) {
+	out, err := lendVault.abi.Unpack("decimals", data)
+	if err != nil {
+		return *new(uint8), err
+	}
+	out0 := *abi.ConvertType(out[0], new(uint8)).(*uint8)
+	return out0, nil
+}
+
+// PackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6e553f65.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function deposit(uint256 assets, address receiver) returns(uint256)
+func (lendVault *LendVault) PackDeposit(assets *big.Int, receiver common.Address) []byte {
+	enc, err := lendVault.abi.Pack("deposit", assets, receiver)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x6e553f65.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function deposit(uint256 assets, address receiver) returns(uint256)
+func (lendVault *LendVault) TryPackDeposit(assets *big.Int, receiver common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("deposit", assets, receiver)
+}
+
+// UnpackDeposit is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x6e553f65.
+//
+// Solidity: function deposit(uint256 assets, address receiver) returns(uint256)
+func (lendVault *LendVault) UnpackDeposit(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("deposit", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackIsVaultOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x904524f0.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function isVaultOf(address lend, address token) view returns(bool)
+func (lendVault *LendVault) PackIsVaultOf(lend common.Address, token common.Address) []byte {
+	enc, err := lendVault.abi.Pack("isVaultOf", lend, token)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackIsVaultOf is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x904524f0.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function isVaultOf(address lend, address token) view returns(bool)
+func (lendVault *LendVault) TryPackIsVaultOf(lend common.Address, token common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("isVaultOf", lend, token)
+}
+
+// UnpackIsVaultOf is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x904524f0.
+//
+// Solidity: function isVaultOf(address lend, address token) view returns(bool)
+func (lendVault *LendVault) UnpackIsVaultOf(data []byte) (bool, error) {
+	out, err := lendVault.abi.Unpack("isVaultOf", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackMaxDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x402d267d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function maxDeposit(address ) view returns(uint256)
+func (lendVault *LendVault) PackMaxDeposit(arg0 common.Address) []byte {
+	enc, err := lendVault.abi.Pack("maxDeposit", arg0)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMaxDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x402d267d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function maxDeposit(address ) view returns(uint256)
+func (lendVault *LendVault) TryPackMaxDeposit(arg0 common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("maxDeposit", arg0)
+}
+
+// UnpackMaxDeposit is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x402d267d.
+//
+// Solidity: function maxDeposit(address ) view returns(uint256)
+func (lendVault *LendVault) UnpackMaxDeposit(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("maxDeposit", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackMaxMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc63d75b6.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function maxMint(address receiver) view returns(uint256)
+func (lendVault *LendVault) PackMaxMint(receiver common.Address) []byte {
+	enc, err := lendVault.abi.Pack("maxMint", receiver)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMaxMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xc63d75b6.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function maxMint(address receiver) view returns(uint256)
+func (lendVault *LendVault) TryPackMaxMint(receiver common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("maxMint", receiver)
+}
+
+// UnpackMaxMint is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xc63d75b6.
+//
+// Solidity: function maxMint(address receiver) view returns(uint256)
+func (lendVault *LendVault) UnpackMaxMint(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("maxMint", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackMaxRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd905777e.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function maxRedeem(address owner) view returns(uint256)
+func (lendVault *LendVault) PackMaxRedeem(owner common.Address) []byte {
+	enc, err := lendVault.abi.Pack("maxRedeem", owner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMaxRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xd905777e.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function maxRedeem(address owner) view returns(uint256)
+func (lendVault *LendVault) TryPackMaxRedeem(owner common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("maxRedeem", owner)
+}
+
+// UnpackMaxRedeem is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xd905777e.
+//
+// Solidity: function maxRedeem(address owner) view returns(uint256)
+func (lendVault *LendVault) UnpackMaxRedeem(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("maxRedeem", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackMaxWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce96cb77.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function maxWithdraw(address owner) view returns(uint256)
+func (lendVault *LendVault) PackMaxWithdraw(owner common.Address) []byte {
+	enc, err := lendVault.abi.Pack("maxWithdraw", owner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMaxWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xce96cb77.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function maxWithdraw(address owner) view returns(uint256)
+func (lendVault *LendVault) TryPackMaxWithdraw(owner common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("maxWithdraw", owner)
+}
+
+// UnpackMaxWithdraw is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xce96cb77.
+//
+// Solidity: function maxWithdraw(address owner) view returns(uint256)
+func (lendVault *LendVault) UnpackMaxWithdraw(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("maxWithdraw", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94bf804d.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mint(uint256 shares, address receiver) returns(uint256)
+func (lendVault *LendVault) PackMint(shares *big.Int, receiver common.Address) []byte {
+	enc, err := lendVault.abi.Pack("mint", shares, receiver)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x94bf804d.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mint(uint256 shares, address receiver) returns(uint256)
+func (lendVault *LendVault) TryPackMint(shares *big.Int, receiver common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("mint", shares, receiver)
+}
+
+// UnpackMint is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x94bf804d.
+//
+// Solidity: function mint(uint256 shares, address receiver) returns(uint256)
+func (lendVault *LendVault) UnpackMint(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("mint", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackMintInitialShares is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x99fccd4a.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function mintInitialShares() returns()
+func (lendVault *LendVault) PackMintInitialShares() []byte {
+	enc, err := lendVault.abi.Pack("mintInitialShares")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackMintInitialShares is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x99fccd4a.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function mintInitialShares() returns()
+func (lendVault *LendVault) TryPackMintInitialShares() ([]byte, error) {
+	return lendVault.abi.Pack("mintInitialShares")
+}
+
+// PackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function name() view returns(string)
+func (lendVault *LendVault) PackName() []byte {
+	enc, err := lendVault.abi.Pack("name")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackName is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x06fdde03.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function name() view returns(string)
+func (lendVault *LendVault) TryPackName() ([]byte, error) {
+	return lendVault.abi.Pack("name")
+}
+
+// UnpackName is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x06fdde03.
+//
+// Solidity: function name() view returns(string)
+func (lendVault *LendVault) UnpackName(data []byte) (string, error) {
+	out, err := lendVault.abi.Unpack("name", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackPreviewDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xef8b30f7.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function previewDeposit(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) PackPreviewDeposit(assets *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("previewDeposit", assets)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPreviewDeposit is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xef8b30f7.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function previewDeposit(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) TryPackPreviewDeposit(assets *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("previewDeposit", assets)
+}
+
+// UnpackPreviewDeposit is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xef8b30f7.
+//
+// Solidity: function previewDeposit(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) UnpackPreviewDeposit(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("previewDeposit", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackPreviewMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb3d7f6b9.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function previewMint(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) PackPreviewMint(shares *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("previewMint", shares)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPreviewMint is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb3d7f6b9.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function previewMint(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) TryPackPreviewMint(shares *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("previewMint", shares)
+}
+
+// UnpackPreviewMint is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb3d7f6b9.
+//
+// Solidity: function previewMint(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) UnpackPreviewMint(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("previewMint", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackPreviewRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4cdad506.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function previewRedeem(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) PackPreviewRedeem(shares *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("previewRedeem", shares)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPreviewRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x4cdad506.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function previewRedeem(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) TryPackPreviewRedeem(shares *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("previewRedeem", shares)
+}
+
+// UnpackPreviewRedeem is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x4cdad506.
+//
+// Solidity: function previewRedeem(uint256 shares) view returns(uint256)
+func (lendVault *LendVault) UnpackPreviewRedeem(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("previewRedeem", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackPreviewWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x0a28a477.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function previewWithdraw(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) PackPreviewWithdraw(assets *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("previewWithdraw", assets)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackPreviewWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x0a28a477.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function previewWithdraw(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) TryPackPreviewWithdraw(assets *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("previewWithdraw", assets)
+}
+
+// UnpackPreviewWithdraw is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x0a28a477.
+//
+// Solidity: function previewWithdraw(uint256 assets) view returns(uint256)
+func (lendVault *LendVault) UnpackPreviewWithdraw(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("previewWithdraw", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xba087652.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function redeem(uint256 shares, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) PackRedeem(shares *big.Int, receiver common.Address, owner common.Address) []byte {
+	enc, err := lendVault.abi.Pack("redeem", shares, receiver, owner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackRedeem is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xba087652.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function redeem(uint256 shares, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) TryPackRedeem(shares *big.Int, receiver common.Address, owner common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("redeem", shares, receiver, owner)
+}
+
+// UnpackRedeem is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xba087652.
+//
+// Solidity: function redeem(uint256 shares, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) UnpackRedeem(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("redeem", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function symbol() view returns(string)
+func (lendVault *LendVault) PackSymbol() []byte {
+	enc, err := lendVault.abi.Pack("symbol")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackSymbol is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x95d89b41.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function symbol() view returns(string)
+func (lendVault *LendVault) TryPackSymbol() ([]byte, error) {
+	return lendVault.abi.Pack("symbol")
+}
+
+// UnpackSymbol is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x95d89b41.
+//
+// Solidity: function symbol() view returns(string)
+func (lendVault *LendVault) UnpackSymbol(data []byte) (string, error) {
+	out, err := lendVault.abi.Unpack("symbol", data)
+	if err != nil {
+		return *new(string), err
+	}
+	out0 := *abi.ConvertType(out[0], new(string)).(*string)
+	return out0, nil
+}
+
+// PackTotalAssets is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01e1d114.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalAssets() view returns(uint256)
+func (lendVault *LendVault) PackTotalAssets() []byte {
+	enc, err := lendVault.abi.Pack("totalAssets")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalAssets is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x01e1d114.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalAssets() view returns(uint256)
+func (lendVault *LendVault) TryPackTotalAssets() ([]byte, error) {
+	return lendVault.abi.Pack("totalAssets")
+}
+
+// UnpackTotalAssets is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x01e1d114.
+//
+// Solidity: function totalAssets() view returns(uint256)
+func (lendVault *LendVault) UnpackTotalAssets(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("totalAssets", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (lendVault *LendVault) PackTotalSupply() []byte {
+	enc, err := lendVault.abi.Pack("totalSupply")
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTotalSupply is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x18160ddd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (lendVault *LendVault) TryPackTotalSupply() ([]byte, error) {
+	return lendVault.abi.Pack("totalSupply")
+}
+
+// UnpackTotalSupply is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x18160ddd.
+//
+// Solidity: function totalSupply() view returns(uint256)
+func (lendVault *LendVault) UnpackTotalSupply(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("totalSupply", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// PackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (lendVault *LendVault) PackTransfer(to common.Address, value *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("transfer", to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransfer is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xa9059cbb.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (lendVault *LendVault) TryPackTransfer(to common.Address, value *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("transfer", to, value)
+}
+
+// UnpackTransfer is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xa9059cbb.
+//
+// Solidity: function transfer(address to, uint256 value) returns(bool)
+func (lendVault *LendVault) UnpackTransfer(data []byte) (bool, error) {
+	out, err := lendVault.abi.Unpack("transfer", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (lendVault *LendVault) PackTransferFrom(from common.Address, to common.Address, value *big.Int) []byte {
+	enc, err := lendVault.abi.Pack("transferFrom", from, to, value)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackTransferFrom is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0x23b872dd.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (lendVault *LendVault) TryPackTransferFrom(from common.Address, to common.Address, value *big.Int) ([]byte, error) {
+	return lendVault.abi.Pack("transferFrom", from, to, value)
+}
+
+// UnpackTransferFrom is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0x23b872dd.
+//
+// Solidity: function transferFrom(address from, address to, uint256 value) returns(bool)
+func (lendVault *LendVault) UnpackTransferFrom(data []byte) (bool, error) {
+	out, err := lendVault.abi.Unpack("transferFrom", data)
+	if err != nil {
+		return *new(bool), err
+	}
+	out0 := *abi.ConvertType(out[0], new(bool)).(*bool)
+	return out0, nil
+}
+
+// PackWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb460af94.  This method will panic if any
+// invalid/nil inputs are passed.
+//
+// Solidity: function withdraw(uint256 assets, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) PackWithdraw(assets *big.Int, receiver common.Address, owner common.Address) []byte {
+	enc, err := lendVault.abi.Pack("withdraw", assets, receiver, owner)
+	if err != nil {
+		panic(err)
+	}
+	return enc
+}
+
+// TryPackWithdraw is the Go binding used to pack the parameters required for calling
+// the contract method with ID 0xb460af94.  This method will return an error
+// if any inputs are invalid/nil.
+//
+// Solidity: function withdraw(uint256 assets, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) TryPackWithdraw(assets *big.Int, receiver common.Address, owner common.Address) ([]byte, error) {
+	return lendVault.abi.Pack("withdraw", assets, receiver, owner)
+}
+
+// UnpackWithdraw is the Go binding that unpacks the parameters returned
+// from invoking the contract method with ID 0xb460af94.
+//
+// Solidity: function withdraw(uint256 assets, address receiver, address owner) returns(uint256)
+func (lendVault *LendVault) UnpackWithdraw(data []byte) (*big.Int, error) {
+	out, err := lendVault.abi.Unpack("withdraw", data)
+	if err != nil {
+		return new(big.Int), err
+	}
+	out0 := abi.ConvertType(out[0], new(big.Int)).(*big.Int)
+	return out0, nil
+}
+
+// LendVaultApproval represents a Approval event raised by the LendVault contract.
+type LendVaultApproval struct {
+	Owner   common.Address
+	Spender common.Address
+	Value   *big.Int
+	Raw     *types.Log // Blockchain specific contextual infos
+}
+
+const LendVaultApprovalEventName = "Approval"
+
+// ContractEventName returns the user-defined event name.
+func (LendVaultApproval) ContractEventName() string {
+	return LendVaultApprovalEventName
+}
+
+// UnpackApprovalEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Approval(address indexed owner, address indexed spender, uint256 value)
+func (lendVault *LendVault) UnpackApprovalEvent(log *types.Log) (*LendVaultApproval, error) {
+	event := "Approval"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != lendVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LendVaultApproval)
+	if len(log.Data) > 0 {
+		if err := lendVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range lendVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// LendVaultDeposit represents a Deposit event raised by the LendVault contract.
+type LendVaultDeposit struct {
+	Sender common.Address
+	Owner  common.Address
+	Assets *big.Int
+	Shares *big.Int
+	Raw    *types.Log // Blockchain specific contextual infos
+}
+
+const LendVaultDepositEventName = "Deposit"
+
+// ContractEventName returns the user-defined event name.
+func (LendVaultDeposit) ContractEventName() string {
+	return LendVaultDepositEventName
+}
+
+// UnpackDepositEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Deposit(address indexed sender, address indexed owner, uint256 assets, uint256 shares)
+func (lendVault *LendVault) UnpackDepositEvent(log *types.Log) (*LendVaultDeposit, error) {
+	event := "Deposit"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != lendVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LendVaultDeposit)
+	if len(log.Data) > 0 {
+		if err := lendVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range lendVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// LendVaultTransfer represents a Transfer event raised by the LendVault contract.
+type LendVaultTransfer struct {
+	From  common.Address
+	To    common.Address
+	Value *big.Int
+	Raw   *types.Log // Blockchain specific contextual infos
+}
+
+const LendVaultTransferEventName = "Transfer"
+
+// ContractEventName returns the user-defined event name.
+func (LendVaultTransfer) ContractEventName() string {
+	return LendVaultTransferEventName
+}
+
+// UnpackTransferEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Transfer(address indexed from, address indexed to, uint256 value)
+func (lendVault *LendVault) UnpackTransferEvent(log *types.Log) (*LendVaultTransfer, error) {
+	event := "Transfer"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != lendVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LendVaultTransfer)
+	if len(log.Data) > 0 {
+		if err := lendVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range lendVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// LendVaultWithdraw represents a Withdraw event raised by the LendVault contract.
+type LendVaultWithdraw struct {
+	Sender   common.Address
+	Receiver common.Address
+	Owner    common.Address
+	Assets   *big.Int
+	Shares   *big.Int
+	Raw      *types.Log // Blockchain specific contextual infos
+}
+
+const LendVaultWithdrawEventName = "Withdraw"
+
+// ContractEventName returns the user-defined event name.
+func (LendVaultWithdraw) ContractEventName() string {
+	return LendVaultWithdrawEventName
+}
+
+// UnpackWithdrawEvent is the Go binding that unpacks the event data emitted
+// by contract.
+//
+// Solidity: event Withdraw(address indexed sender, address indexed receiver, address indexed owner, uint256 assets, uint256 shares)
+func (lendVault *LendVault) UnpackWithdrawEvent(log *types.Log) (*LendVaultWithdraw, error) {
+	event := "Withdraw"
+	if len(log.Topics) == 0 {
+		return nil, bind.ErrNoEventSignature
+	}
+	if log.Topics[0] != lendVault.abi.Events[event].ID {
+		return nil, bind.ErrEventSignatureMismatch
+	}
+	out := new(LendVaultWithdraw)
+	if len(log.Data) > 0 {
+		if err := lendVault.abi.UnpackIntoInterface(out, event, log.Data); err != nil {
+			return nil, err
+		}
+	}
+	var indexed abi.Arguments
+	for _, arg := range lendVault.abi.Events[event].Inputs {
+		if arg.Indexed {
+			indexed = append(indexed, arg)
+		}
+	}
+	if err := abi.ParseTopics(out, indexed, log.Topics[1:]); err != nil {
+		return nil, err
+	}
+	out.Raw = log
+	return out, nil
+}
+
+// UnpackError attempts to decode the provided error data using user-defined
+// error definitions.
+func (lendVault *LendVault) UnpackError(raw []byte) (any, error) {
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InsufficientAllowance"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InsufficientAllowanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InsufficientBalance"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InsufficientBalanceError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InvalidApprover"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InvalidApproverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InvalidReceiver"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InvalidReceiverError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InvalidSender"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InvalidSenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC20InvalidSpender"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC20InvalidSpenderError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC4626ExceededMaxDeposit"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC4626ExceededMaxDepositError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC4626ExceededMaxMint"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC4626ExceededMaxMintError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC4626ExceededMaxRedeem"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC4626ExceededMaxRedeemError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["ERC4626ExceededMaxWithdraw"].ID.Bytes()[:4]) {
+		return lendVault.UnpackERC4626ExceededMaxWithdrawError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["NotLend"].ID.Bytes()[:4]) {
+		return lendVault.UnpackNotLendError(raw[4:])
+	}
+	if bytes.Equal(raw[:4], lendVault.abi.Errors["SafeERC20FailedOperation"].ID.Bytes()[:4]) {
+		return lendVault.UnpackSafeERC20FailedOperationError(raw[4:])
+	}
+	return nil, errors.New("Unknown error")
+}
+
+// LendVaultERC20InsufficientAllowance represents a ERC20InsufficientAllowance error raised by the LendVault contract.
+type LendVaultERC20InsufficientAllowance struct {
+	Spender   common.Address
+	Allowance *big.Int
+	Needed    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func LendVaultERC20InsufficientAllowanceErrorID() common.Hash {
+	return common.HexToHash("0xfb8f41b23e99d2101d86da76cdfa87dd51c82ed07d3cb62cbc473e469dbc75c3")
+}
+
+// UnpackERC20InsufficientAllowanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed)
+func (lendVault *LendVault) UnpackERC20InsufficientAllowanceError(raw []byte) (*LendVaultERC20InsufficientAllowance, error) {
+	out := new(LendVaultERC20InsufficientAllowance)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InsufficientAllowance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC20InsufficientBalance represents a ERC20InsufficientBalance error raised by the LendVault contract.
+type LendVaultERC20InsufficientBalance struct {
+	Sender  common.Address
+	Balance *big.Int
+	Needed  *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func LendVaultERC20InsufficientBalanceErrorID() common.Hash {
+	return common.HexToHash("0xe450d38cd8d9f7d95077d567d60ed49c7254716e6ad08fc9872816c97e0ffec6")
+}
+
+// UnpackERC20InsufficientBalanceError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed)
+func (lendVault *LendVault) UnpackERC20InsufficientBalanceError(raw []byte) (*LendVaultERC20InsufficientBalance, error) {
+	out := new(LendVaultERC20InsufficientBalance)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InsufficientBalance", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC20InvalidApprover represents a ERC20InvalidApprover error raised by the LendVault contract.
+type LendVaultERC20InvalidApprover struct {
+	Approver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func LendVaultERC20InvalidApproverErrorID() common.Hash {
+	return common.HexToHash("0xe602df05cc75712490294c6c104ab7c17f4030363910a7a2626411c6d3118847")
+}
+
+// UnpackERC20InvalidApproverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidApprover(address approver)
+func (lendVault *LendVault) UnpackERC20InvalidApproverError(raw []byte) (*LendVaultERC20InvalidApprover, error) {
+	out := new(LendVaultERC20InvalidApprover)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InvalidApprover", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC20InvalidReceiver represents a ERC20InvalidReceiver error raised by the LendVault contract.
+type LendVaultERC20InvalidReceiver struct {
+	Receiver common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func LendVaultERC20InvalidReceiverErrorID() common.Hash {
+	return common.HexToHash("0xec442f055133b72f3b2f9f0bb351c406b178527de2040a7d1feb4e058771f613")
+}
+
+// UnpackERC20InvalidReceiverError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidReceiver(address receiver)
+func (lendVault *LendVault) UnpackERC20InvalidReceiverError(raw []byte) (*LendVaultERC20InvalidReceiver, error) {
+	out := new(LendVaultERC20InvalidReceiver)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InvalidReceiver", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC20InvalidSender represents a ERC20InvalidSender error raised by the LendVault contract.
+type LendVaultERC20InvalidSender struct {
+	Sender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func LendVaultERC20InvalidSenderErrorID() common.Hash {
+	return common.HexToHash("0x96c6fd1edd0cd6ef7ff0ecc0facdf53148dc0048b57fe58af65755250a7a96bd")
+}
+
+// UnpackERC20InvalidSenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSender(address sender)
+func (lendVault *LendVault) UnpackERC20InvalidSenderError(raw []byte) (*LendVaultERC20InvalidSender, error) {
+	out := new(LendVaultERC20InvalidSender)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InvalidSender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC20InvalidSpender represents a ERC20InvalidSpender error raised by the LendVault contract.
+type LendVaultERC20InvalidSpender struct {
+	Spender common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func LendVaultERC20InvalidSpenderErrorID() common.Hash {
+	return common.HexToHash("0x94280d62c347d8d9f4d59a76ea321452406db88df38e0c9da304f58b57b373a2")
+}
+
+// UnpackERC20InvalidSpenderError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC20InvalidSpender(address spender)
+func (lendVault *LendVault) UnpackERC20InvalidSpenderError(raw []byte) (*LendVaultERC20InvalidSpender, error) {
+	out := new(LendVaultERC20InvalidSpender)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC20InvalidSpender", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC4626ExceededMaxDeposit represents a ERC4626ExceededMaxDeposit error raised by the LendVault contract.
+type LendVaultERC4626ExceededMaxDeposit struct {
+	Receiver common.Address
+	Assets   *big.Int
+	Max      *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC4626ExceededMaxDeposit(address receiver, uint256 assets, uint256 max)
+func LendVaultERC4626ExceededMaxDepositErrorID() common.Hash {
+	return common.HexToHash("0x79012fb2819fcdc1de669c08773dbcd6bdc757862642f75fb1c584dadf259dfe")
+}
+
+// UnpackERC4626ExceededMaxDepositError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC4626ExceededMaxDeposit(address receiver, uint256 assets, uint256 max)
+func (lendVault *LendVault) UnpackERC4626ExceededMaxDepositError(raw []byte) (*LendVaultERC4626ExceededMaxDeposit, error) {
+	out := new(LendVaultERC4626ExceededMaxDeposit)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC4626ExceededMaxDeposit", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC4626ExceededMaxMint represents a ERC4626ExceededMaxMint error raised by the LendVault contract.
+type LendVaultERC4626ExceededMaxMint struct {
+	Receiver common.Address
+	Shares   *big.Int
+	Max      *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC4626ExceededMaxMint(address receiver, uint256 shares, uint256 max)
+func LendVaultERC4626ExceededMaxMintErrorID() common.Hash {
+	return common.HexToHash("0x284ff667dc615a39438518c22e8955b9470327d9de8a4d7e21c926b260d65176")
+}
+
+// UnpackERC4626ExceededMaxMintError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC4626ExceededMaxMint(address receiver, uint256 shares, uint256 max)
+func (lendVault *LendVault) UnpackERC4626ExceededMaxMintError(raw []byte) (*LendVaultERC4626ExceededMaxMint, error) {
+	out := new(LendVaultERC4626ExceededMaxMint)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC4626ExceededMaxMint", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC4626ExceededMaxRedeem represents a ERC4626ExceededMaxRedeem error raised by the LendVault contract.
+type LendVaultERC4626ExceededMaxRedeem struct {
+	Owner  common.Address
+	Shares *big.Int
+	Max    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC4626ExceededMaxRedeem(address owner, uint256 shares, uint256 max)
+func LendVaultERC4626ExceededMaxRedeemErrorID() common.Hash {
+	return common.HexToHash("0xb94abeec0557d36b5f0bc8f115deec7b184dcbff94ac66d55e37c8f301e75269")
+}
+
+// UnpackERC4626ExceededMaxRedeemError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC4626ExceededMaxRedeem(address owner, uint256 shares, uint256 max)
+func (lendVault *LendVault) UnpackERC4626ExceededMaxRedeemError(raw []byte) (*LendVaultERC4626ExceededMaxRedeem, error) {
+	out := new(LendVaultERC4626ExceededMaxRedeem)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC4626ExceededMaxRedeem", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultERC4626ExceededMaxWithdraw represents a ERC4626ExceededMaxWithdraw error raised by the LendVault contract.
+type LendVaultERC4626ExceededMaxWithdraw struct {
+	Owner  common.Address
+	Assets *big.Int
+	Max    *big.Int
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error ERC4626ExceededMaxWithdraw(address owner, uint256 assets, uint256 max)
+func LendVaultERC4626ExceededMaxWithdrawErrorID() common.Hash {
+	return common.HexToHash("0xfe9cceec2bd1f9b68641914cc354eacaeb1cc2169f5ba0639930f241e87142f0")
+}
+
+// UnpackERC4626ExceededMaxWithdrawError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error ERC4626ExceededMaxWithdraw(address owner, uint256 assets, uint256 max)
+func (lendVault *LendVault) UnpackERC4626ExceededMaxWithdrawError(raw []byte) (*LendVaultERC4626ExceededMaxWithdraw, error) {
+	out := new(LendVaultERC4626ExceededMaxWithdraw)
+	if err := lendVault.abi.UnpackIntoInterface(out, "ERC4626ExceededMaxWithdraw", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultNotLend represents a NotLend error raised by the LendVault contract.
+type LendVaultNotLend struct {
+	Account common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error NotLend(address account)
+func LendVaultNotLendErrorID() common.Hash {
+	return common.HexToHash("0x02c554324f4d471d24546ce00fe4998362144600004a1a28b092aa38409be48e")
+}
+
+// UnpackNotLendError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error NotLend(address account)
+func (lendVault *LendVault) UnpackNotLendError(raw []byte) (*LendVaultNotLend, error) {
+	out := new(LendVaultNotLend)
+	if err := lendVault.abi.UnpackIntoInterface(out, "NotLend", raw); err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// LendVaultSafeERC20FailedOperation represents a SafeERC20FailedOperation error raised by the LendVault contract.
+type LendVaultSafeERC20FailedOperation struct {
+	Token common.Address
+}
+
+// ErrorID returns the hash of canonical representation of the error's signature.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func LendVaultSafeERC20FailedOperationErrorID() common.Hash {
+	return common.HexToHash("0x5274afe73c98b4749fc91ffae6b7b574e7842cb2144a159e9377a5f20b32edf9")
+}
+
+// UnpackSafeERC20FailedOperationError is the Go binding used to decode the provided
+// error data into the corresponding Go error struct.
+//
+// Solidity: error SafeERC20FailedOperation(address token)
+func (lendVault *LendVault) UnpackSafeERC20FailedOperationError(raw []byte) (*LendVaultSafeERC20FailedOperation, error) {
+	out := new(LendVaultSafeERC20FailedOperation)
+	if err := lendVault.abi.UnpackIntoInterface(out, "SafeERC20FailedOperation", raw); err != nil {
 		return nil, err
 	}
 	return out, nil

@@ -64,8 +64,9 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	addGroup("Queries:", "0", session.newQueryVerbs())
 	addGroup("User commands:", "0", session.newUserVerbs())
+	addGroup("Lender commands:", "0", session.newLenderVerbs())
 	addGroup("Operator commands:", layout.OperatorAccount, slices.Concat(
-		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(session.newOperatorVerbs()), session.addSafeFlag(session.newRotationVerbs()),
+		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(slices.Concat(session.newOperatorVerbs(), session.newVaultVerbs(), session.newRotationVerbs())),
 		[]*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
 	return command
 }

@@ -20,7 +20,7 @@ import (
 
 func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 	configure := s.newVerb("configure", "Change the parameters that are given as flags", s.configureContract)
-	for _, setting := range listSettings(new(lend.Parameters)) {
+	for _, setting := range append(listSettings(new(lend.Parameters)), lend.ListVaultSettings(new(contracts.VaultTerms))...) {
 		configure.Flags().String(setting.Name, "", setting.Description)
 	}
 	price := s.newTransactionVerb("price AMOUNT", "Report the price of one coin", s.setPrice)
@@ -151,21 +151,27 @@ func (s *lendSession) bindRole(
 }
 
 func (s *lendSession) applySettingFlags(parameters lend.Parameters) (lend.Parameters, error) {
-	for _, setting := range listSettings(&parameters) {
+	err := s.parseSettingFlags(listSettings(&parameters))
+	return parameters, err
+}
+
+func (s *lendSession) parseSettingFlags(settings []lend.Setting) error {
+	for _, setting := range settings {
 		if flag := s.command.Flag(setting.Name); flag.Changed {
 			if err := setting.Parse(flag.Value.String()); err != nil {
-				return parameters, fmt.Errorf("--%s: %w", setting.Name, err)
+				return fmt.Errorf("--%s: %w", setting.Name, err)
 			}
 		}
 	}
-	return parameters, nil
+	return nil
 }
 
-// configureContract sends one transaction for the risk parameters, and one for each other setting. The timelock is
-// the last, so that a new delay does not apply to the others.
+// configureContract sends one transaction for the risk parameters, one for the terms of the vault, and one for each other
+// setting. The timelock is the last, so that a new delay does not apply to the others.
 func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	parameters, err := s.applySettingFlags(lend.Parameters{})
-	if err != nil {
+	vaultSettings := lend.ListVaultSettings(new(contracts.VaultTerms))
+	if err := errors.Join(err, s.parseSettingFlags(vaultSettings)); err != nil {
 		return err
 	}
 	var steps []func() (*types.Receipt, error)
@@ -178,6 +184,7 @@ func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	addStep(func() (*types.Receipt, error) { return s.client.UpdateParameters(ctx, s.applyRiskFlags) }, lend.ListSettings(&parameters.Risk)...)
 	addStep(func() (*types.Receipt, error) { return s.client.SetFeeRateBounds(ctx, parameters.FeeRateBounds) }, lend.NewFeeRateSetting(nil))
 	addStep(func() (*types.Receipt, error) { return s.client.SetPriceQuorum(ctx, parameters.PriceQuorum) }, lend.NewPriceQuorumSetting(nil))
+	addStep(func() (*types.Receipt, error) { return s.updateVaultTerms(ctx) }, vaultSettings...)
 	addStep(func() (*types.Receipt, error) { return s.client.SetTimelock(ctx, parameters.TimelockSeconds) }, lend.NewTimelockSetting(nil))
 	if len(steps) == 0 {
 		return errors.New("no flag changes a parameter; see --help")

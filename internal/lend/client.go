@@ -153,15 +153,19 @@ func (c *Client) sendToToken(ctx context.Context, input []byte) (*types.Receipt,
 	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Token, Data: input})
 }
 
-// sendWithAllowance approves maxAmount only if the allowance is what stops the operation, so an
-// operation that the contract refuses leaves no approval.
 func (c *Client) sendWithAllowance(ctx context.Context, maxAmount *big.Int, input []byte) (*types.Receipt, error) {
-	receipt, err := c.sendToLend(ctx, input)
+	return c.sendToSpender(ctx, c.Deployment.Lend, maxAmount, input)
+}
+
+// sendToSpender approves maxAmount only if the allowance is what stops the operation, so an
+// operation that the contract refuses leaves no approval.
+func (c *Client) sendToSpender(ctx context.Context, spender common.Address, maxAmount *big.Int, input []byte) (*types.Receipt, error) {
+	receipt, err := c.sendOrPropose(ctx, Call{To: &spender, Data: input})
 	if !IsRevert(err, "ERC20InsufficientAllowance") {
 		return receipt, err
 	}
-	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(c.Deployment.Lend, maxAmount)); err != nil {
+	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(spender, maxAmount)); err != nil {
 		return nil, fmt.Errorf("approve %s: %w", FormatAmount(maxAmount), err)
 	}
-	return c.sendToLend(ctx, input)
+	return c.sendOrPropose(ctx, Call{To: &spender, Data: input})
 }

@@ -33,9 +33,9 @@ func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
 	return lines
 }
 
-// DescribeCall returns the function and the arguments of a call of Dolmen Lend or its token, or else input in hex.
+// DescribeCall returns the function and the arguments of a call of Dolmen Lend, its token or its vault, or else input in hex.
 func DescribeCall(input []byte) string {
-	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI()} {
+	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI(), vaultBinding.GetABI()} {
 		arguments := argumentsByName{}
 		if method, err := contractABI.MethodById(input); err == nil && method.Inputs.UnpackIntoMap(arguments, input[len(method.ID):]) == nil {
 			return method.RawName + arguments.formatAll(method.Inputs)
@@ -61,8 +61,8 @@ func (a argumentsByName) formatArgument(name string) string {
 	switch value := a[name].(type) {
 	case *big.Int:
 		switch name {
-		case "allowance", "amount", "balance", "debt", "debtLimit", "liquidationThreshold",
-			"maxRepayment", "needed", "poolBalance", "price", "referencePrice", "repayment":
+		case "allowance", "amount", "assets", "balance", "debt", "debtLimit", "liquidationThreshold",
+			"max", "maxRepayment", "needed", "poolBalance", "price", "referencePrice", "repayment":
 			return FormatAmount(value)
 		}
 		return value.String()

@@ -77,12 +77,16 @@ var reasonTemplates = map[string]string{
 	"AccessControlUnauthorizedAccount": "account $account does not have the $neededRole role",
 	"AlreadyCredited":                  "the output was already credited to $account",
 	"AlreadyMigrated":                  "the deposit already has the newest key version, $keyVersion",
+	"DebtCeilingExceeded":              "a total debt of $debt would exceed the debt ceiling of $debtLimit",
 	"DebtLimitExceeded":                "a debt of $debt would exceed the loan-to-value limit of $debtLimit",
 	"DepositNotSpendable":              "the deposit is spent, orphaned or not deep enough at the pin",
 	"DepositTooSmall":                  "the output's value of $value is below the minimum of $minValue",
 	"ERC20InsufficientAllowance":       "the allowance is $allowance, but $needed is required",
 	"ERC20InsufficientBalance":         "account $sender holds $balance, but $needed is required",
 	"ERC20InvalidReceiver":             "tokens cannot be sent to $receiver",
+	"ERC4626ExceededMaxDeposit":        "the vault takes no deposit while it is not open, or the contract is paused",
+	"ERC4626ExceededMaxRedeem":         "the pool cannot pay all of these shares while its tokens are lent: see `lend vault`",
+	"ERC4626ExceededMaxWithdraw":       "$assets exceeds the $max that the shares and the pool allow",
 	"EnforcedPause":                    "the contract is paused",
 	"ExpectedPause":                    "the contract is not paused",
 	"FeeRateOutOfBounds":               "the fee rate of $feeRate is outside the bounds $minFeeRate..$maxFeeRate",
@@ -110,6 +114,7 @@ var reasonTemplates = map[string]string{
 	"PayoutNotSettled":                 "the pin shows neither the payment nor another spend of the output",
 	"PinCatchingUp":                    "the pin was stale, and has not yet reached a block that was mined since then",
 	"PositionFull":                     "the position of $account is full: only its owner can claim, and a deposit that enters must count more than the smallest one",
+	"PositionHasCollateral":            "the position still has $collateral of collateral, which a liquidator can seize",
 	"PositionHealthy":                  "the debt of $debt does not exceed the liquidation threshold of $liquidationThreshold",
 	"PositionLiquidatable":             "after the fee, the debt of $account would exceed the liquidation threshold",
 	"PriceChangeTooLarge":              "the change from $referencePrice to $price exceeds max-price-change: if the price is right, a price feed runs `lend price --approve`, and then an admin `lend price --force`",
@@ -123,13 +128,15 @@ var reasonTemplates = map[string]string{
 	"UnknownDeposit":                   "the output was never credited",
 	"UnknownKeyVersion":                "custodian key version $keyVersion does not exist",
 	"UnknownPayout":                    "the output was not released, seized or migrated",
+	"VaultExists":                      "the pool belongs to the lenders of vault $vault: use `lend supply` and `lend redeem`",
+	"VaultNotOpen":                     "the contract has no open vault: an admin runs `lend open-vault`",
 	"ZeroAccount":                      "the account is the zero address",
 	"ZeroAmount":                       "the amount is zero",
 }
 
 // DecodeRevert interprets the revert data of a call to Dolmen Lend or its token.
 func DecodeRevert(data []byte) *RevertError {
-	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI()} {
+	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI(), vaultBinding.GetABI()} {
 		if revert, ok := decodeCustomError(contractABI, data); ok {
 			return revert
 		}

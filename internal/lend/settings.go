@@ -39,6 +39,25 @@ func NewPriceChangeSetting(bps *uint16) Setting {
 	return newPercentSetting("max-price-change", "largest difference of two prices within an hour, in percent of the higher", bps)
 }
 
+// ListVaultSettings returns a Setting that reads and writes each field of terms.
+func ListVaultSettings(terms *contracts.VaultTerms) []Setting {
+	return []Setting{
+		{
+			Name:        "debt-ceiling",
+			Description: "AMOUNT of total debt above which loans are refused; 0 is no limit",
+			Format:      func() string { return FormatAmount(terms.DebtCeiling) },
+			Parse: func(text string) (err error) {
+				if terms.DebtCeiling, err = ParseDecimal(text, TokenDecimals); err == nil && terms.DebtCeiling.BitLen() > maxDebtBits {
+					return fmt.Errorf("%q exceeds the contract's limit of 2^%d base units", text, maxDebtBits)
+				}
+				return err
+			},
+		},
+		newPercentSetting("target-utilization", "lent share of the assets, in percent, from which the premium rises", &terms.TargetUtilizationBps),
+		newPercentSetting("max-premium", "addition to the interest rate when all assets are lent, in percent a year", &terms.MaxPremiumBps),
+	}
+}
+
 // NewFeeRateSetting returns the Setting of the bounds of the external fee rate.
 func NewFeeRateSetting(bounds *FeeRateBounds) Setting {
 	return Setting{

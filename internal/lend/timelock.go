@@ -51,6 +51,17 @@ func (r *Reader) FindScheduledOperation(receipt *types.Receipt) *contracts.Dolme
 	return nil
 }
 
+// findScheduledInput returns the input of a call of functionName that the account of c has scheduled, or nil.
+func (c *Client) findScheduledInput(ctx context.Context, functionName string) ([]byte, error) {
+	operations, err := c.NewVerifiedReader().ListOperations(ctx)
+	for _, operation := range operations {
+		if operation.Sender == c.getCaller() && operation.GetFunctionName() == functionName {
+			return operation.Input, nil
+		}
+	}
+	return nil, err
+}
+
 // SetTimelock needs RoleAdmin, and waits for the current delay.
 func (c *Client) SetTimelock(ctx context.Context, seconds uint32) (*types.Receipt, error) {
 	return c.sendToVersion4(ctx, lendBinding.PackSetTimelock(seconds))

@@ -41,14 +41,8 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 
 // prepareUpgrade returns the input of the upgrade that the account of c has scheduled, or else deploys the implementation.
 func (c *Client) prepareUpgrade(ctx context.Context) ([]byte, error) {
-	operations, err := c.NewVerifiedReader().ListOperations(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, operation := range operations {
-		if operation.Sender == c.getCaller() && operation.GetFunctionName() == "upgradeToAndCall" {
-			return operation.Input, nil
-		}
+	if input, err := c.findScheduledInput(ctx, "upgradeToAndCall"); input != nil || err != nil {
+		return input, err
 	}
 	var module common.Address
 	for index := range implementationCodes {

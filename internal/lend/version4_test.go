@@ -1,6 +1,8 @@
 package lend_test
 
 import (
+	"context"
+	"crypto/ecdsa"
 	"slices"
 	"strings"
 	"testing"
@@ -79,6 +81,13 @@ func TestFrequentOperationsCostNoMoreGasThanInVersion3(t *testing.T) {
 		record("liquidate")(f.liquidateDeposit(deposits.getID(1)))
 		return gasByName
 	}
+	t.Log("with a vault:", measureGas(func(ctx context.Context, node lend.Node, key *ecdsa.PrivateKey, parameters lend.Parameters) (lend.Deployment, error) {
+		deployment, err := lend.Deploy(ctx, node, key, parameters)
+		require.NoError(t, err)
+		operator := lend.NewClient(node, deployment, key)
+		_, err = operator.OpenVault(ctx, operator.Address())
+		return deployment, err
+	}))
 	earlier := measureGas(lendtest.DeployVersion3)
 	for name, gas := range measureGas(lend.Deploy) {
 		t.Logf("%s: %d gas, and %d in version 3", name, gas, earlier[name])

@@ -1,4 +1,4 @@
-# Dolmen Lend version 4: modules, one payment, the timelock and the median
+# Dolmen Lend version 4: modules, one payment, the timelock, the median and the vault
 
 Gas and sizes are exact, from solc 0.8.37 with 200 optimizer runs. Options without numbers were rejected by reasoning, and not built.
 The reasons for the custody design are in [its review](transaction-path-review.md#custody).
@@ -11,9 +11,9 @@ The reasons for the custody design are in [its review](transaction-path-review.m
 
 | Contract | Creation code, bytes | Functions |
 |---|---|---|
-| `DolmenLend` | 15,700 | Claims, loans, repayments, releases, liquidations, checks, audits, positions, the upgrade |
-| `LendCustody` | 17,100 | Payouts and their status, migrations, batches |
-| `LendAdministration` | 14,800 | Roles, the timelock, prices, parameters, keys, the pool |
+| `DolmenLend` | 16,900 | Claims, loans, repayments, releases, liquidations, checks, audits, positions, the upgrade |
+| `LendCustody` | 14,800 | Payouts and their status, migrations, batches |
+| `LendAdministration` | 22,900 | Roles, the timelock, prices, parameters, keys, the pool, the totals |
 
 A table of selectors in storage (ERC-2535) would cost every call a cold read, and needs its own upgrade rules. OpenZeppelin's `functionDelegateCall` replaces an empty revert with `FailedCall()`.
 A verified read would then record a lack of gas as a proved refusal, so the fallback forwards reverts itself.
@@ -31,11 +31,11 @@ The price is a duty for later upgrades: they must derive the same transaction fo
 | Operation | Version 3 | Version 4 | Cause |
 |---|---|---|---|
 | Claim | 113,603 | 102,708 | No module call, and no search for versions of a payment |
-| Liquidate | 221,634 | 213,678 | No share of a payment, and no helper call for the payee script |
+| Liquidate | 221,634 | 214,102 | No share of a payment, and no helper call for the payee script |
 | Release | 198,825 | 193,174 | The same |
-| Borrow | 122,189 | 121,372 | A smaller dispatcher |
-| Repay | 60,136 | 60,015 | The same |
-| Check | 53,396 | 53,121 | The same |
+| Borrow | 122,189 | 121,740 | A smaller dispatcher |
+| Repay | 60,136 | 60,181 | The test for a vault |
+| Check | 53,396 | 53,121 | A smaller dispatcher |
 | Audit of 10 positions | 173,963 | 173,500 | The same |
 
 A claim under quorums also reads their script, which is one cold slot (2,100 gas) for each 32 bytes. With 2 of 3 and 3 of 4 keys that is 6 slots more than a single key, about 13,000 gas by calculation.
@@ -68,6 +68,18 @@ With a quorum of 1 the last report wins, as before: a median would keep counting
 
 An item is a `DELEGATECALL` of the single function, so it has no second implementation. An item that fails without data fails the batch. Otherwise `eth_estimateGas` would find the gas at which the last items run out of gas and are skipped.
 
+## The vault
+
+**Totals.** Interest is linear between two changes of a debt, so the total follows from two sums: of the principals, and of each principal times its rate integral. They share one slot.
+Writing that slot costs 7,300 gas in a repayment (12%) or a liquidation, and 26,300 in the first loan of an empty book, and the frequent operations were not to become slower. So the totals start with the vault. Without one the cost is the test of a flag in a warm slot.
+An existing book must be summed anyway, so a position records whether it is counted, and `countDebts` visits the accounts while loans continue.
+
+**Write-offs** only stop counting a debt. Forgiving it would let a borrower withdraw a deposit that returns after a reorg. A repayment does not count the rest again, or one base unit would restore the whole loss.
+The seizure of the last deposit writes off in the same transaction, which leaves no time to redeem in between. If anyone could write off an impaired position, they could buy cheap shares during each reorg, so that needs an admin.
+
+**The premium** is stored inside the interest rate, in the slot that every recheck already reads. A slot of its own would add 2,100 gas (4%) to a check. `getParameters` subtracts it again:
+otherwise each update would change the hash in a scheduled `replaceParameters`, which could then never execute. Loans do not update it, because that write would conflict with every parallel recheck.
+
 ## Not built
 
-Totals, a vault for lenders, a debt ceiling and write-offs.
+A token that the deployment does not create, partial releases and seizures, and services for the price feed and for liquidations.

@@ -26,6 +26,7 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | Deposits under k of n signer keys, or m of r cold keys | The same |
 | A timelock on every gain of power | [Contract version 4](lend-version-4.md) |
 | The median price of several feeders; batches of claims and liquidations | The same |
+| An ERC-4626 vault, a debt ceiling, write-offs and totals | The same |
 
 Messages between nodes have no version. They may change, because the upgrade is a restart of all validators together.
 

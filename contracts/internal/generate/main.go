@@ -31,7 +31,7 @@ var bindings = []binding{
 	{"externalchain.gen.go", "contracts", defaultOptimizerRuns, []string{"src/IExternalChain.sol"}},
 	{"lend.gen.go", "contracts", lendOptimizerRuns, []string{
 		"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol", "src/lend/CallRecorder.sol",
-		"src/lend/LendCustody.sol", "src/lend/LendAdministration.sol",
+		"src/lend/LendCustody.sol", "src/lend/LendAdministration.sol", "src/lend/LendVault.sol",
 	}},
 	{"queryprobe/queryprobe.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/QueryProbe.sol"}},
 	{"queryprobe/plainwatchlist.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/PlainWatchlist.sol"}},

@@ -9,9 +9,9 @@ import {LendAudits} from "./LendAudits.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendTimelock} from "./LendTimelock.sol";
-import {DepositState, DepositView, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
+import {DebtStatus, DepositState, DepositView, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
 
-/// @notice Lends an ERC-20 token from the operator's pool against deposits on the external chain.
+/// @notice Lends an ERC-20 token from a pool against deposits on the external chain.
 /// @dev This contract has the frequent operations. `LendCustody` and `LendAdministration` add the others at the same address.
 /// The token must transfer exact amounts. A transfer is the last step of each operation, so a reentrant call sees
 /// consistent state.
@@ -34,6 +34,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         uint256 debt
     );
 
+    error DebtCeilingExceeded(uint256 debt, uint256 debtLimit);
     error NoDebt(address account);
     error NotDepositOwner(address owner);
     error PositionHealthy(uint256 debt, uint256 liquidationThreshold);
@@ -49,7 +50,12 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         uint64 collateral = _recheckCollateral(msg.sender);
         uint256 debt = Math.saturatingAdd(_getDebt(position), amount);
         _requireWithinDebtLimit(debt, collateral);
+        if (position.debtStatus == DebtStatus.WRITTEN_OFF) position.debtStatus = DebtStatus.UNCOUNTED;
         _setDebt(position, debt);
+        if (_hasVault && _vaultTerms.debtCeiling != 0) {
+            uint256 totalDebt = _getTotalDebt();
+            require(totalDebt <= _vaultTerms.debtCeiling, DebtCeilingExceeded(totalDebt, _vaultTerms.debtCeiling));
+        }
         emit Borrowed(msg.sender, amount, collateral, debt);
         _payFromPool(msg.sender, amount);
     }
@@ -115,6 +121,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         emit DepositSeized(deposit.account, outputId, msg.sender, repayment, collateral, debt);
         _createPayout(outputId, DepositState.SEIZED, payeeScript, surplusValue);
         _reportBadDebt(deposit.account, collateral);
+        if (debt != 0 && _positions[deposit.account].depositCount == 0) _writeOffDebt(deposit.account);
         _token.safeTransferFrom(msg.sender, address(this), repayment);
     }
 

@@ -66,7 +66,7 @@ contract LendAdministration is LendPrices {
     /// @notice `setParameters` for a caller that has read the parameters, and must not undo a later change.
     /// @param expectedHash `keccak256(abi.encode(getParameters()))` at that read.
     function replaceParameters(bytes32 expectedHash, RiskParameters calldata parameters) external timelocked(DEFAULT_ADMIN_ROLE) {
-        require(keccak256(abi.encode(_parameters)) == expectedHash, ParametersChanged());
+        require(keccak256(abi.encode(getParameters())) == expectedHash, ParametersChanged());
         _setParameters(parameters);
     }
 
@@ -85,14 +85,16 @@ contract LendAdministration is LendPrices {
         emit KeyRetirementUpdated(keyVersion, retired);
     }
 
-    /// @notice The pool is this contract's token balance. Funding it creates no share or claim.
+    /// @notice The pool is this contract's token balance. Funding it creates no share, so a vault replaces these two.
     function fundPool(uint256 amount) external onlyRole(TREASURER_ROLE) {
+        require(!_hasVault, VaultExists(_vault));
         require(amount != 0, ZeroAmount());
         emit PoolFunded(msg.sender, amount);
         _token.safeTransferFrom(msg.sender, address(this), amount);
     }
 
     function withdrawPool(address recipient, uint256 amount) external onlyRole(TREASURER_ROLE) {
+        require(!_hasVault, VaultExists(_vault));
         emit PoolWithdrawn(recipient, amount);
         _payFromPool(recipient, amount);
     }
@@ -115,8 +117,10 @@ contract LendAdministration is LendPrices {
         return _token;
     }
 
-    function getParameters() external view returns (RiskParameters memory) {
-        return _parameters;
+    /// @notice The interest rate excludes the premium for utilization, which `getVault` includes.
+    function getParameters() public view returns (RiskParameters memory parameters) {
+        parameters = _parameters;
+        parameters.interestRateBps -= _premiumBps;
     }
 
     /// @notice The newest custodian key version, which new deposits should use.
@@ -147,10 +151,10 @@ contract LendAdministration is LendPrices {
         require(parameters.maxPinAge != 0, InvalidParameter("maxPinAge"));
         require(parameters.maxPriceAge != 0, InvalidParameter("maxPriceAge"));
         require(parameters.minDepositValue != 0, InvalidParameter("minDepositValue"));
-        _cumulativeRate = _getCumulativeRate();
-        _rateUpdatedAt = uint48(block.timestamp);
-        _parameters = parameters;
+        _accrueInterest();
+        (_parameters, _premiumBps) = (parameters, 0);
         emit ParametersUpdated(parameters);
+        updateInterestRate();
     }
 
     function _addCustodianKey(bytes calldata publicKey) private {

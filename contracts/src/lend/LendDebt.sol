@@ -5,18 +5,47 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
 import {LendBase} from "./LendBase.sol";
-import {BPS_SCALE, SATOSHIS_PER_COIN} from "./LendTypes.sol";
+import {BPS_SCALE, DebtStatus, SATOSHIS_PER_COIN} from "./LendTypes.sol";
 
 /// @notice The arithmetic of interest, limits and liquidation. It rounds in favor of the pool.
 abstract contract LendDebt is LendBase {
     /// @notice After an impairment or a seizure, the debt exceeds the collateral's market value at
     /// the last price by `amount`. The debt stays on the account.
     event BadDebtDetected(address indexed account, uint256 amount);
+    /// @notice `debt` is no longer an asset of the vault.
+    event DebtWrittenOff(address indexed account, uint256 debt);
 
     error DebtLimitExceeded(uint256 debt, uint256 debtLimit);
 
     function _setDebt(Position storage position, uint256 debt) internal {
+        bool isCounted = _hasVault && position.debtStatus != DebtStatus.WRITTEN_OFF;
+        if (isCounted) _setDebtStatus(position, DebtStatus.UNCOUNTED);
         (position.principal, position.cumulativeRate) = (SafeCast.toUint128(debt), _getCumulativeRate());
+        if (isCounted) _setDebtStatus(position, DebtStatus.COUNTED);
+    }
+
+    /// @dev Keeps the totals equal to the sums over the COUNTED positions.
+    function _setDebtStatus(Position storage position, DebtStatus status) internal {
+        (uint256 principal, uint256 weightedRate) = (_totalPrincipal, _totalWeightedRate);
+        uint256 positionWeight = uint256(position.principal) * position.cumulativeRate;
+        if (position.debtStatus == DebtStatus.COUNTED) {
+            (principal, weightedRate) = (principal - position.principal, weightedRate - positionWeight);
+        }
+        if (status == DebtStatus.COUNTED) {
+            (principal, weightedRate) = (principal + position.principal, weightedRate + positionWeight);
+        }
+        (_totalPrincipal, _totalWeightedRate) = (SafeCast.toUint96(principal), SafeCast.toUint160(weightedRate));
+        position.debtStatus = status;
+    }
+
+    /// @dev It does nothing without a vault, or without a debt that is not yet written off.
+    function _writeOffDebt(address account) internal {
+        Position storage position = _positions[account];
+        if (!_hasVault || position.principal == 0 || position.debtStatus == DebtStatus.WRITTEN_OFF) return;
+        uint256 debt = _getDebt(position);
+        _setDebtStatus(position, DebtStatus.WRITTEN_OFF);
+        _writtenOffDebt += debt;
+        emit DebtWrittenOff(account, debt);
     }
 
     function _reportBadDebt(address account, uint256 collateral) internal {
@@ -30,6 +59,12 @@ abstract contract LendDebt is LendBase {
         if (principal == 0) return 0;
         uint256 accruedRate = _getCumulativeRate() - position.cumulativeRate;
         return principal + Math.ceilDiv(principal * accruedRate, BPS_SCALE * 365 days);
+    }
+
+    /// @dev It rounds down, so it is at most the sum of the COUNTED debts.
+    function _getTotalDebt() internal view returns (uint256) {
+        uint256 principal = _totalPrincipal;
+        return principal + (principal * _getCumulativeRate() - _totalWeightedRate) / (BPS_SCALE * 365 days);
     }
 
     function _requireWithinDebtLimit(uint256 debt, uint256 collateral) internal view {

@@ -5,11 +5,11 @@ import {Arrays} from "@openzeppelin/contracts/utils/Arrays.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
-import {LendTimelock} from "./LendTimelock.sol";
+import {LendAccounting} from "./LendAccounting.sol";
 import {BPS_SCALE, PRICE_RANGE_COUNT} from "./LendTypes.sol";
 
 /// @notice What the price feeds report: the price of a coin, and the fee rate of the external chain.
-abstract contract LendPrices is LendTimelock {
+abstract contract LendPrices is LendAccounting {
     using EnumerableSet for EnumerableSet.AddressSet;
 
     /// @dev The time for which the bound on a price change holds, however many updates it has.
@@ -130,6 +130,7 @@ abstract contract LendPrices is LendTimelock {
     function _applyPrice(PriceReport memory report) private {
         (_price, _priceUpdatedAt) = (report.price, report.reportedAt);
         emit PriceUpdated(report.price);
+        if (_hasVault) updateInterestRate();
     }
 
     function _recordReplacedPrice(uint96 price) private {

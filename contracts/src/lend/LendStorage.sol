@@ -4,7 +4,7 @@ pragma solidity ^0.8.28;
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
-import {DepositState, Operation, PayoutStatus, PRICE_RANGE_COUNT, RiskParameters} from "./LendTypes.sol";
+import {DebtStatus, DepositState, Operation, PayoutStatus, PRICE_RANGE_COUNT, RiskParameters, VaultTerms} from "./LendTypes.sol";
 
 // The whole layout is in one contract.
 // solhint-disable max-states-count
@@ -25,6 +25,7 @@ abstract contract LendStorage {
         /// The debt when it was last changed, and `_getCumulativeRate()` at that time.
         uint128 principal;
         uint64 cumulativeRate;
+        DebtStatus debtStatus;
     }
 
     /// @dev One slot whose values never change, so an output is credited once.
@@ -73,7 +74,10 @@ abstract contract LendStorage {
     uint16 internal _feeRate;
     uint16 internal _minFeeRate;
     uint16 internal _maxFeeRate;
+    /// @dev Also from version 4. Only then do loans and repayments write the totals.
+    bool internal _hasVault;
 
+    /// @dev Its interest rate includes `_premiumBps`.
     RiskParameters internal _parameters;
 
     // These four share a slot, which only price and parameter updates write.
@@ -126,4 +130,15 @@ abstract contract LendStorage {
     mapping(address feeder => PriceReport) internal _priceReports;
     address internal _forcedPriceApprover;
     PriceReport internal _forcedPriceApproval;
+
+    address internal _vault;
+    bool internal _isVaultOpen;
+    uint16 internal _premiumBps;
+    /// @dev The prefix of `_accounts` that `countDebts` has visited.
+    uint64 internal _countedAccountCount;
+    VaultTerms internal _vaultTerms;
+    /// @dev The sums of `principal`, and of `principal * cumulativeRate`, over the COUNTED positions. They share a slot.
+    uint96 internal _totalPrincipal;
+    uint160 internal _totalWeightedRate;
+    uint256 internal _writtenOffDebt;
 }

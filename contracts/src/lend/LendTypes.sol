@@ -127,3 +127,35 @@ struct Operation {
     uint48 expiresAt;
     bytes input;
 }
+
+/// @dev Whether the totals include the debt of a position.
+enum DebtStatus {
+    UNCOUNTED,
+    COUNTED,
+    /// The account still owes the debt, but it is no asset of the vault until the account borrows again.
+    WRITTEN_OFF
+}
+
+struct VaultTerms {
+    /// A loan keeps the total debt within this amount; 0 is no limit.
+    uint96 debtCeiling;
+    /// Utilization is the total debt as a share of the assets. From this one to 100%, the premium rises to its maximum.
+    uint16 targetUtilizationBps;
+    /// Added to `RiskParameters.interestRateBps`.
+    uint16 maxPremiumBps;
+}
+
+/// @dev The assets of the vault are `poolBalance + totalDebt`.
+struct VaultView {
+    /// 0 before `openVault`.
+    address vault;
+    /// Whether every debt is counted. Until then `totalDebt` is incomplete, and the vault has no shares.
+    bool isOpen;
+    uint256 poolBalance;
+    uint256 totalDebt;
+    /// The sum of all write-offs, including debts that were repaid later.
+    uint256 writtenOffDebt;
+    /// With the premium.
+    uint16 interestRateBps;
+    VaultTerms terms;
+}
