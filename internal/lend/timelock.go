@@ -51,15 +51,26 @@ func (r *Reader) FindScheduledOperation(receipt *types.Receipt) *contracts.Dolme
 	return nil
 }
 
-// findScheduledInput returns the input of a call of functionName that the account of c has scheduled, or nil.
+// findScheduledInput returns the input of a call of functionName that the account of c has scheduled, or nil. It skips
+// an operation that has expired, or that a disabled timelock would never delete: either may name outdated code.
 func (c *Client) findScheduledInput(ctx context.Context, functionName string) ([]byte, error) {
 	operations, err := c.NewVerifiedReader().ListOperations(ctx)
+	if err != nil || len(operations) == 0 {
+		return nil, err
+	}
+	if delay, err := c.NewVerifiedReader().GetTimelock(ctx); err != nil || delay == 0 {
+		return nil, err
+	}
+	head, err := c.node.HeaderByNumber(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
 	for _, operation := range operations {
-		if operation.Sender == c.getCaller() && operation.GetFunctionName() == functionName {
+		if operation.Sender == c.getCaller() && operation.GetFunctionName() == functionName && head.Time < operation.ExpiresAt.Uint64() {
 			return operation.Input, nil
 		}
 	}
-	return nil, err
+	return nil, nil
 }
 
 // SetTimelock needs RoleAdmin, and waits for the current delay.

@@ -121,6 +121,21 @@ func TestExpiredOperationMustWaitAgain(t *testing.T) {
 	f.requireSuccess(f.borrower.CancelOperation(ctx, otherID))
 }
 
+func TestUpgradeDoesNotReuseTheCodeOfAnAbandonedOperation(t *testing.T) {
+	f, ctx := newTimelockFixture(t), t.Context()
+	expiredID := f.requireScheduled(f.operator.UpgradeContract(ctx))
+	f.AdvanceTime(timelockDelay + executionPeriod)
+	require.NotEqual(t, expiredID, f.requireScheduled(f.operator.UpgradeContract(ctx)))
+
+	f.requireScheduled(f.operator.SetTimelock(ctx, 0))
+	f.AdvanceTime(timelockDelay)
+	f.requireExecuted(f.operator.SetTimelock(ctx, 0))
+	upgrade := func() common.Address {
+		return requireOneEvent(t, f.requireSuccess(f.operator.UpgradeContract(ctx)), binding.UnpackUpgradedEvent).Implementation
+	}
+	require.NotEqual(t, upgrade(), upgrade())
+}
+
 func TestFullListOfTheLargestOperationsCanBeRead(t *testing.T) {
 	const maxOperationCount, maxInputBytes = 32, 2048
 	f := newTimelockFixture(t)
