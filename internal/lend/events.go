@@ -35,7 +35,7 @@ func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
 
 // DescribeCall returns the function and the arguments of a call of Dolmen Lend, its token or its vault, or else input in hex.
 func DescribeCall(input []byte) string {
-	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI(), vaultBinding.GetABI()} {
+	for _, contractABI := range listContractABIs() {
 		arguments := argumentsByName{}
 		if method, err := contractABI.MethodById(input); err == nil && method.Inputs.UnpackIntoMap(arguments, input[len(method.ID):]) == nil {
 			return method.RawName + arguments.formatAll(method.Inputs)

@@ -134,9 +134,13 @@ var reasonTemplates = map[string]string{
 	"ZeroAmount":                       "the amount is zero",
 }
 
-// DecodeRevert interprets the revert data of a call to Dolmen Lend or its token.
+func listContractABIs() []abi.ABI {
+	return []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI(), vaultBinding.GetABI()}
+}
+
+// DecodeRevert interprets the revert data of a call to Dolmen Lend, its token or its vault.
 func DecodeRevert(data []byte) *RevertError {
-	for _, contractABI := range []abi.ABI{lendBinding.GetABI(), tokenBinding.GetABI(), vaultBinding.GetABI()} {
+	for _, contractABI := range listContractABIs() {
 		if revert, ok := decodeCustomError(contractABI, data); ok {
 			return revert
 		}

@@ -73,11 +73,9 @@ func FuzzDecodeRevert(f *testing.F) {
 
 func TestReasonTemplatesMatchTheABI(t *testing.T) {
 	for name, template := range reasonTemplates {
-		definition, exists := lendBinding.GetABI().Errors[name]
-		if !exists {
-			definition, exists = tokenBinding.GetABI().Errors[name]
-		}
-		require.True(t, exists, name)
+		index := slices.IndexFunc(listContractABIs(), func(contract abi.ABI) bool { return contract.Errors[name].Name == name })
+		require.GreaterOrEqual(t, index, 0, name)
+		definition := listContractABIs()[index].Errors[name]
 		os.Expand(template, func(argument string) string {
 			hasName := func(input abi.Argument) bool { return input.Name == argument }
 			require.True(t, slices.ContainsFunc(definition.Inputs, hasName), "%s has no argument %s", name, argument)
