@@ -26,7 +26,7 @@ const readTimeout = 30 * time.Second
 type Group struct {
 	*lend.NodeGroup
 	nodes *client.MultiClient
-	urls []string
+	urls  []string
 }
 
 // DialGroup connects in the background, so that no node delays the use of another.
