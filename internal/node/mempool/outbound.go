@@ -151,13 +151,12 @@ type Waiting struct {
 	// Tip is the lowest effective tip of the transaction and its waiting predecessors.
 	Tip        int64
 	AdmittedAt time.Time
-	// Cost is the estimated work, as the time in which it accrues.
-	Cost time.Duration
 }
 
 // ListWaiting returns the executable submissions that no payload holds, or that a block has held without executing them.
-// It covers the senders with such a submission of at least minAge, in the order in which a leader would take them.
-func (p *Pool) ListWaiting(minAge time.Duration) (waiting []Waiting) {
+// It covers the senders with such a submission of at least minAge, in the order in which a leader would take them,
+// until their estimated cost reaches maxCost.
+func (p *Pool) ListWaiting(minAge, maxCost time.Duration) (waiting []Waiting) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.config.Now()
@@ -173,9 +172,10 @@ func (p *Pool) ListWaiting(minAge time.Duration) (waiting []Waiting) {
 		}
 		if isSenderDue[next.account] || isDue(next.Entry) {
 			isSenderDue[next.account] = true
-			waiting = append(waiting, Waiting{
-				Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt, Cost: p.capacity.ComputeCost(next.Estimate.Work.Work),
-			})
+			waiting = append(waiting, Waiting{Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt})
+			if maxCost -= p.capacity.ComputeCost(next.Estimate.Work.Work); maxCost <= 0 {
+				break
+			}
 		}
 	}
 	return waiting

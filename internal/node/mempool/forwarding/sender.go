@@ -109,7 +109,7 @@ func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
 	// The timeout allows for one retry.
 	if timeout := 2 * mempool.RetryInterval; now.Sub(s.rotatedAt) >= timeout {
 		s.rotatedAt = now
-		if len(s.pool.ListWaiting(timeout)) > 0 {
+		if len(s.pool.ListWaiting(timeout, 0)) > 0 {
 			s.upstreamOffset += followerFanout
 		}
 	}

@@ -89,7 +89,7 @@ func newHarness(t *testing.T) *harness {
 	return h
 }
 
-func (h *harness) ListWaiting(minAge time.Duration) []mempool.Waiting {
+func (h *harness) ListWaiting(minAge, _ time.Duration) []mempool.Waiting {
 	return slices.DeleteFunc(slices.Clone(h.waiting), func(submission mempool.Waiting) bool { return h.now.Sub(submission.AdmittedAt) < minAge })
 }
 

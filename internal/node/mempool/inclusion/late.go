@@ -78,14 +78,12 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 // listWaiting returns the start of Pool.ListWaiting: as much as a witness has room for, and about this node's share of two
 // windows. The leader could execute no more than that soon, so further relays would only add to an overload.
 func (m *Monitor) listWaiting(minAge time.Duration) []mempool.Waiting {
-	waiting, remainingWeight := m.pool.ListWaiting(minAge), computeLateLimit(len(m.origins))
-	remainingCost := 2 * m.capacity.Window / time.Duration(min(len(m.origins), maxWindowShares))
+	maxCost := 2 * m.capacity.Window / time.Duration(min(len(m.origins), maxWindowShares))
+	waiting, remainingWeight := m.pool.ListWaiting(minAge, maxCost), computeLateLimit(len(m.origins))
 	for index, submission := range waiting {
-		remainingWeight -= mempool.ComputeWeight(submission.Raw)
-		if remainingWeight < 0 || remainingCost <= 0 {
+		if remainingWeight -= mempool.ComputeWeight(submission.Raw); remainingWeight < 0 {
 			return waiting[:index]
 		}
-		remainingCost -= submission.Cost
 	}
 	return waiting
 }

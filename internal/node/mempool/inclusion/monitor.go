@@ -38,7 +38,7 @@ const (
 
 // Pool is the part of mempool.Pool that a Monitor reads.
 type Pool interface {
-	ListWaiting(minAge time.Duration) []mempool.Waiting
+	ListWaiting(minAge, maxCost time.Duration) []mempool.Waiting
 	CheckTransaction(*execution.Transaction) error
 	IsRestricted(protocol.Height) bool
 	GetLoad() float64
