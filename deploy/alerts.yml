@@ -149,6 +149,14 @@ groups:
           summary: The node has lacked some of its history for an hour.
           runbook: docs/operations.md#missing-history
 
+      - alert: PinchainFewArchives
+        expr: pinchain_few_archives == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Too few nodes keep the history that this node prunes.
+          runbook: docs/operations.md#too-few-archives
+
       - alert: PinchainDiskAlmostFull
         expr: >-
           pinchain_disk_free_bytes < 5 * 2^30 or pinchain_disk_free_bytes < pinchain_disk_size_bytes / 20

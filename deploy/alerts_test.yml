@@ -174,3 +174,14 @@ tests:
         eval_time: 65m
         exp_samples:
           - { labels: '{alertname="PinchainHistoryMissing",instance="waiting"}', value: 1 }
+
+  - name: the restart of an archive does not fire, but its absence for an hour does
+    interval: 1m
+    input_series:
+      - { series: 'pinchain_few_archives{instance="restarted"}', values: 1x10 0x60 }
+      - { series: 'pinchain_few_archives{instance="absent"}', values: 1x70 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 65m
+        exp_samples:
+          - { labels: '{alertname="PinchainFewArchives",instance="absent"}', value: 1 }

@@ -66,6 +66,8 @@ type SyncStatus struct {
 	// FirstRetainedHeight follows the highest block that is pruned or given up. It is 0 if there is none.
 	FirstRetainedHeight uint64        `json:"firstRetainedHeight"`
 	History             HistoryReport `json:"history"`
+	// HasFewArchives is set on a pruning node while too few of its peers claim to keep the whole history.
+	HasFewArchives bool `json:"hasFewArchives,omitempty"`
 }
 
 // HistoryReport divides the history up to a node's head. Each field is a list such as "payloads:1-20,branches:2". Its kinds are

@@ -47,6 +47,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringVar((*string)(&options.ExternalNetwork), "external-network", "", "mainnet, signet, testnet4, regtest or retarget (required)")
 	flags.StringSliceVar(&options.ExternalPeers, "external-peer", nil, "host:port of a trusted external full node; repeatable (required)")
 	flags.StringSliceVar(&options.SeedAddresses, "seed-address", nil, "host:port of a current validator, to join a running network; repeatable")
+	flags.StringVar((*string)(&options.Profile), "profile", string(setup.ProfileArchive), "pruned keeps a day of history on a bounded disk; archive keeps all of it")
 	requireFlags(command, "name", "address", "external-network", "external-peer")
 	return command
 }

@@ -103,6 +103,11 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	sendGauge(output, "rules_version", status.RulesVersion, "Rules version of that epoch.")
 	sendGauge(output, "max_rules_version", status.MaxRulesVersion, "Highest rules version that this program implements.")
 	sendGauge(output, "history_missing", min(len(status.Sync.History.Missing), 1), "1 if the node lacks history that it retains and that is not given up, and 0 otherwise.")
+	fewArchivesCount := 0
+	if status.Sync.HasFewArchives {
+		fewArchivesCount = 1
+	}
+	sendGauge(output, "few_archives", fewArchivesCount, "1 if the node prunes, and too few of its peers keep the whole history.")
 	collectTerm(output, status)
 	publisher := status.AnchorPublisher
 	sendCounter(output, "published_anchors_total", publisher.PublishedCount, "New anchors that this process published.")

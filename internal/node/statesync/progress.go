@@ -90,6 +90,7 @@ func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	status := s.getStage(state, report.Missing.ListBlocks().CountHeights())
 	status.State, status.SnapshotHeight, status.History = state, s.installedHeight.Load(), report.FormatRanges()
 	status.CachedQueryCount = observer.History{Observer: s.config.Observer}.CountReplayCacheHits()
+	status.HasFewArchives = s.hasFewArchives.Load()
 	status.MissingBlockCount = report.ListAbsent().ListBlocks().CountHeights()
 	// The pinned chain counts as one branch.
 	status.MissingBranchCount = report.Missing[inventory.Branches].CountHeights() + min(report.Missing[inventory.Bodies].CountHeights(), 1)

@@ -97,6 +97,8 @@ type Syncer struct {
 	server          *server
 	reporter        reporter
 	installedHeight atomic.Uint64
+	// hasFewArchives is the result of the last checkArchives.
+	hasFewArchives atomic.Bool
 	// unservedHeight is the highest payload that every peer lacked at the last poll, until a peer serves missing history.
 	unservedHeight watch.Value[protocol.Height]
 	// givenUp is the content of Config.GivenUpFile.
@@ -153,6 +155,7 @@ func (s *Syncer) Run(ctx context.Context) error {
 	group.Go(func() error { return s.server.run(ctx) })
 	group.Go(func() error { return s.watchGivenUpRanges(ctx) })
 	group.Go(func() error { return s.scrubColdFiles(ctx) })
+	group.Go(func() error { return s.watchArchives(ctx) })
 	group.Go(func() error { return s.moveOldHistory(ctx) })
 	group.Go(func() error { return s.alternateRoutes(ctx) })
 	return group.Wait()

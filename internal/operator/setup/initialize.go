@@ -38,11 +38,12 @@ type NodeOptions struct {
 	ExternalPeers   []string
 	// SeedAddresses locate current validators, for a node that joins a running network.
 	SeedAddresses []string
+	Profile       Profile
 }
 
 func (o NodeOptions) validate() error {
 	err := cmp.Or(checkName("--name", o.Name), checkDialAddress("--address", o.Address),
-		node.CheckAddress("--rpc", o.RPCAddress), checkExternalPeers(o.ExternalPeers))
+		node.CheckAddress("--rpc", o.RPCAddress), checkExternalPeers(o.ExternalPeers), o.Profile.validate())
 	for _, address := range o.SeedAddresses {
 		err = cmp.Or(err, checkDialAddress("--seed-address", address))
 	}
@@ -61,6 +62,7 @@ func (o NodeOptions) buildConfig() node.Config {
 	config.Name, config.RPC.ListenAddress, config.External.Peers = o.Name, o.RPCAddress, o.ExternalPeers
 	config.Validators.ListenAddress = cmp.Or(o.ListenAddress, net.JoinHostPort(host, port))
 	config.Validators.SeedAddresses = o.SeedAddresses
+	o.Profile.applySettings(&config)
 	return config
 }
 

@@ -78,6 +78,23 @@ func TestInitializeNodeReplacesNoKeyOrConfiguration(t *testing.T) {
 	require.Equal(t, first, second)
 }
 
+func TestProfileSetsTheRetainedBlocks(t *testing.T) {
+	for profile, expected := range map[Profile]uint64{ProfileArchive: 0, ProfilePruned: 864_000} {
+		options := newNodeOptions(t, 0)
+		options.Profile = profile
+		_, err := InitializeNode(options)
+		require.NoError(t, err)
+		config, err := node.LoadConfig(filepath.Join(options.Directory, ConfigFileName))
+		require.NoError(t, err)
+		require.Equal(t, expected, config.Sync.RetainedBlocks, profile)
+	}
+	options := newNodeOptions(t, 0)
+	options.Profile = "full"
+	_, err := InitializeNode(options)
+	require.EqualError(t, err, `--profile is "full", expected pruned or archive`)
+	require.NoDirExists(t, options.Directory)
+}
+
 func TestInitializeNodeRefusesADevnetKey(t *testing.T) {
 	options := newNodeOptions(t, 0)
 	options.Directory = t.TempDir()

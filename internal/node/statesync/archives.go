@@ -1,0 +1,43 @@
+package statesync
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
+)
+
+const (
+	// archivePollInterval is far below the time that a pruning node retains a block on the recommended profile.
+	archivePollInterval = 5 * time.Minute
+	// sufficientArchiveCount copies of the history survive the failure of one disk while another is replaced.
+	sufficientArchiveCount = 3
+)
+
+// watchArchives warns a pruning node's operator while too few of its peers keep the whole history, from which the
+// network can be replayed. Pruning continues, because a full disk would stop the validator.
+func (s *Syncer) watchArchives(ctx context.Context) error {
+	for s.config.RetainedBlocks > 0 && concurrency.Sleep(ctx, archivePollInterval) {
+		s.checkArchives(ctx)
+	}
+	return nil
+}
+
+// checkArchives relies on the peers' claims.
+func (s *Syncer) checkArchives(ctx context.Context) {
+	archiveCount, expectedCount := 0, min(sufficientArchiveCount, s.config.Network.ValidatorSet.WeakQuorum())
+	peers := slices.Concat(s.config.Mesh.ListConnectedPeers(), p2p.Followers{Mesh: s.config.Mesh}.ListConnectedPeers())
+	for _, report := range pollPeers[*gapReport](ctx, s, s.gapReportService, peers, buildEmptyRequest) {
+		// A follower reports the heights above its head as a gap.
+		if report != nil && report.RetainedBlocks == 0 && len(report.Payloads.LimitHeights(s.getPruneLimit())) == 0 {
+			archiveCount++
+		}
+	}
+	s.hasFewArchives.Store(archiveCount < expectedCount)
+	if archiveCount < expectedCount && ctx.Err() == nil {
+		s.config.Logger.Warn("too few connected nodes keep the history that this node prunes; set sync.retained_blocks = 0 on more nodes",
+			"archive_count", archiveCount, "expected_count", expectedCount)
+	}
+}
