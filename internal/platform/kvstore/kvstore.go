@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -58,6 +59,17 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
 	}
 	return db, nil
+}
+
+// TuneForRandomKeys configures a database whose writes are spread over all its keys, and whose reads are lookups.
+//
+// Each compaction of level 0 then rewrites the whole next level, so it waits for 8 flushes instead of Pebble's 2.
+// Bloom filters keep the further tables cheap for a lookup. See journal/decisions/payload-files.md.
+func TuneForRandomKeys(options *pebble.Options) {
+	const flushesPerCompaction, bloomBitsPerKey = 8, 10
+	options.L0CompactionThreshold = 2 * flushesPerCompaction // Pebble compares it with twice the number of sublevels.
+	options.L0StopWritesThreshold = 3 * flushesPerCompaction
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // Deeper levels inherit it.
 }
 
 // ProcessExiter is a simulated filesystem that also simulates the exit of its process.

@@ -17,7 +17,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -32,8 +31,7 @@ import (
 )
 
 const (
-	memTableBytes   = 32 << 20
-	bloomBitsPerKey = 10
+	memTableBytes = 32 << 20
 	// walWritebackBytes starts writeback early, so that a Sync has little left to write.
 	walWritebackBytes = 512 << 10
 )
@@ -78,7 +76,7 @@ func Open(config Config) (*Store, error) {
 		ReadOnly:           config.ReadOnly,
 		Comparer:           newComparer(),
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
+	kvstore.TuneForRandomKeys(options)
 	identity := kvstore.Identity{FormatVersion: formatVersion, OldestFormatVersion: 1, NetworkHash: config.GenesisHash}
 	database, err := kvstore.Open(config.Directory, identity, options, config.Logger)
 	if err != nil {

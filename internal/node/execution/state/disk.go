@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
 
@@ -18,8 +17,7 @@ import (
 )
 
 const (
-	memTableBytes   = 32 << 20
-	bloomBitsPerKey = 10
+	memTableBytes = 32 << 20
 	// walWritebackBytes starts writeback early, so that a Sync has little left to write.
 	walWritebackBytes = 512 << 10
 	// blockCacheDivisor gives Pebble's share of Config.CacheBytes. The word cache has the rest.
@@ -46,7 +44,7 @@ func (c Config) buildOptions() *pebble.Options {
 		WALBytesPerSync:    walWritebackBytes,
 		FormatMajorVersion: pebble.FormatNewest,
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // deeper levels inherit it
+	kvstore.TuneForRandomKeys(options)
 	return options
 }
 
