@@ -177,7 +177,7 @@ func TestIndexEntryCountsOnlyIfTheWholeHashMatches(t *testing.T) {
 // writeVersion1Block creates the store as release 0.1.0 did.
 func writeVersion1Block(t *testing.T, config Config, block *Block) {
 	options := &pebble.Options{FormatMajorVersion: pebble.FormatNewest}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	database, err := kvstore.Open(config.Directory, kvstore.Identity{FormatVersion: 1}, options, config.Logger)
 	require.NoError(t, err)
 	setRecord := func(key []byte, record any) {
