@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
+	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -19,14 +21,16 @@ const (
 	maxPrefetchWorkers = 32
 	// minStateWaitTime is the wait for the state's disk, from one block to the next, that costs more than a second execution.
 	minStateWaitTime = 10 * time.Millisecond
+	// minDiskReadBytes must be read from a device meanwhile. Otherwise the reads waited for a core, which a prefetch would make worse.
+	minDiskReadBytes = 64 << 10
 )
 
 // prefetcher overlaps the disk reads of a payload, which its execution would make one at a time. It runs the transactions
 // concurrently on an earlier state, and discards the results, so it only fills caches. It is safe for concurrent use.
 type prefetcher struct {
 	// isNeeded means that the last block depended on a disk.
-	isNeeded          atomic.Bool
-	lastStateWaitTime atomic.Int64
+	isNeeded                             atomic.Bool
+	lastStateWaitTime, lastDiskReadBytes atomic.Int64
 	// cores has an element for each worker of any payload that is computing. Its capacity bounds their CPU time.
 	cores chan struct{}
 }
@@ -37,9 +41,10 @@ func newPrefetcher(threadCount int) *prefetcher {
 
 // observeBlock decides from the inputs of a block whether later payloads are prefetched.
 func (p *prefetcher) observeBlock(view bitcoin.View, parent *state.Snapshot) {
-	waitTime := parent.GetDiskWaitTime()
-	previousWaitTime := time.Duration(p.lastStateWaitTime.Swap(int64(waitTime)))
-	p.isNeeded.Store(convertToDiskView(view) != nil || waitTime-previousWaitTime >= minStateWaitTime)
+	totalWaitTime, totalReadBytes := parent.GetDiskWaitTime(), process.CountDiskReadBytes()
+	waitTime := totalWaitTime - time.Duration(p.lastStateWaitTime.Swap(int64(totalWaitTime)))
+	readBytes := totalReadBytes - p.lastDiskReadBytes.Swap(totalReadBytes)
+	p.isNeeded.Store(convertToDiskView(view) != nil || (waitTime >= minStateWaitTime && readBytes >= minDiskReadBytes))
 }
 
 // convertToDiskView returns nil if view is in memory.
@@ -119,14 +124,13 @@ func (r *prefetchRun) runWorker(ctx context.Context) {
 		r.cores <- struct{}{}
 		defer func() { <-r.cores }()
 		if ctx.Err() == nil && discarded.err == nil {
-			view.waitCount = 0
-			r.runEntry(m, index, &discarded)
+			r.runEntry(m, view, index, &discarded)
 		}
 	})
 }
 
 // runEntry ignores an entry that is invalid, or whose sender could not pay for it in r.state.
-func (r *prefetchRun) runEntry(m *machine, index int, result *outcome) {
+func (r *prefetchRun) runEntry(m *machine, view *prefetchView, index int, result *outcome) {
 	transaction, err := r.decoder.decodeEntry(index)
 	if err != nil {
 		return
@@ -136,6 +140,15 @@ func (r *prefetchRun) runEntry(m *machine, index int, result *outcome) {
 		m.overlay.Reset()
 		return
 	}
-	m.overlay.AssumeSender(message.From, message.Nonce, transaction.Cost(), nil)
-	m.runTransaction(message, message.GasLimit, result)
+	for _, view.remainingWaitCount = range []int{firstRunWaitCount, secondRunWaitCount} {
+		m.overlay.AssumeSender(message.From, message.Nonce, transaction.Cost(), nil)
+		if m.runTransaction(message, message.GasLimit, result); result.err != nil {
+			return
+		}
+		predictionCount := view.finishPredictions()
+		mayHaveEndedEarly := predictionCount == 1 || (predictionCount > 1 && result.status == types.ReceiptStatusFailed)
+		if !mayHaveEndedEarly {
+			return
+		}
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
@@ -63,15 +60,16 @@ func packSingleQueries(ids [][32]byte) []byte {
 	return input
 }
 
-// barrier opens once arrivalCount reaches a threshold.
+// barrier opens once the reads of threshold distinct ids have been started.
 type barrier struct {
 	threshold    int64
-	arrivalCount atomic.Int64
+	startedIDs   sync.Map
+	startedCount atomic.Int64
 	opened       chan struct{}
 }
 
-func (b *barrier) recordArrival() {
-	if b.arrivalCount.Add(1) == b.threshold {
+func (b *barrier) recordRead(id bitcoin.OutputID) {
+	if _, isRepeated := b.startedIDs.LoadOrStore(id, nil); !isRepeated && b.startedCount.Add(1) == b.threshold {
 		close(b.opened)
 	}
 }
@@ -105,8 +103,8 @@ func (v barrierView) ExceedsMemory() bool { return true }
 
 func (v barrierView) StartConfirmationReads([]chainhash.Hash) func() { return nil }
 
-func (v barrierView) StartOutputReads([]bitcoin.OutputID) func() {
-	v.views.recordArrival()
+func (v barrierView) StartOutputReads(ids []bitcoin.OutputID) func() {
+	v.views.recordRead(ids[0])
 	return func() {
 		if v.views.isFirstReadBlocked {
 			select {
@@ -129,8 +127,11 @@ func (v barrierView) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Ou
 }
 
 func TestSingleQueriesOverlapTheirDiskReadsAndPredictionsNeverReachTheBlock(t *testing.T) {
-	for name, test := range map[string]struct{ transactionCount, queriesPerTransaction int }{
-		"short transactions": {24, 1}, "one long transaction": {1, 200},
+	for name, test := range map[string]struct {
+		transactionCount, queriesPerTransaction int
+		contract                                common.Address
+	}{
+		"short transactions": {24, 1, valueAdder}, "one long transaction": {1, 200, valueAdder}, "wrong predictions": {1, 20, valueChecker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, replica := executiontest.NewHarness(t, addSingleQueryContracts), executiontest.NewHarness(t, addSingleQueryContracts)
@@ -152,7 +153,7 @@ func TestSingleQueriesOverlapTheirDiskReadsAndPredictionsNeverReachTheBlock(t *t
 
 			payload := h.NewPayload(first, nil)
 			for queried := range slices.Chunk(ids, test.queriesPerTransaction) {
-				payload.Transactions = append(payload.Transactions, h.SignCall(h.Accounts[0], &valueAdder, packSingleQueries(queried)))
+				payload.Transactions = append(payload.Transactions, h.SignCall(h.Accounts[0], &test.contract, packSingleQueries(queried)))
 			}
 			sealed := payload.Seal()
 			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -168,66 +169,12 @@ func TestSingleQueriesOverlapTheirDiskReadsAndPredictionsNeverReachTheBlock(t *t
 	}
 }
 
-// newSlowTableFS returns a file system on which a read of a state table takes 20 ms once isSlow is set, and the peak number of such reads.
-func newSlowTableFS(isSlow *atomic.Bool) (fileSystem vfs.FS, getPeakReadCount func() int) {
-	var (
-		mutex                    sync.Mutex
-		readCount, peakReadCount int
-	)
-	addReads := func(count int) int {
-		mutex.Lock()
-		defer mutex.Unlock()
-		readCount += count
-		peakReadCount = max(peakReadCount, readCount)
-		return peakReadCount
-	}
-	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isSlow.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".sst") {
-			addReads(1)
-			time.Sleep(20 * time.Millisecond)
-			addReads(-1)
-		}
-		return nil
-	})), func() int { return addReads(0) }
-}
-
-func TestStateReadsOverlapOnceTheyWaitForTheDisk(t *testing.T) {
-	const slotCount, transactionCount = 20_000, 32
-	slotLogger := common.Address{0xc3}
-	addSlots := func(genesis *protocol.Genesis) {
-		slots := make([]protocol.StorageSlot, slotCount)
-		for index := range slots {
-			key := abiword.FromUint(uint64(index))
-			slots[index] = protocol.StorageSlot{Key: key, Value: crypto.Keccak256Hash(key[:])}
-		}
-		code := program.New().Op(vm.PUSH0, vm.CALLDATALOAD, vm.SLOAD, vm.PUSH0, vm.PUSH0, vm.LOG1).Bytes()
-		genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: slotLogger, Code: code, Storage: slots})
-	}
-	h, replica := executiontest.NewHarness(t, addSlots), executiontest.NewHarness(t, addSlots)
-	var isSlow atomic.Bool
-	fileSystem, getPeakReadCount := newSlowTableFS(&isSlow)
-	replica.Config.FS, replica.Config.ThreadCount = fileSystem, 1
-	replica.Reopen()
-	replica.Chain.WaitForPreload()
-	isSlow.Store(true)
-	// The first block waits for the disk, the second observes that, and the third is prefetched.
-	for height, count := range []int{2, 0, transactionCount} {
-		payload := h.NewPayload(h.GetHeadPayload(), nil)
-		for index := range count {
-			slot := abiword.FromUint(uint64(slotCount - 1 - index*slotCount/(transactionCount+1) - height*100))
-			payload.Transactions = append(payload.Transactions, h.SignCall(h.Accounts[0], &slotLogger, slot[:]))
-		}
-		requireEqualBlocks(t, h.ExecutePayload(payload.Seal()), replica.ExecutePayload(payload.Seal()))
-	}
-	require.Greater(t, getPeakReadCount(), 4)
-}
-
 // BenchmarkColdQueries times blocks of uniformly random queries on an index of which no table stays in the page cache.
 // One iteration is one block. The variants with and without the prefetch alternate.
 func BenchmarkColdQueries(b *testing.B) {
 	chain := bitcointest.NewChain(1024)
 	views, pin, ids := indexOutputs(b, chain, 1)
-	h := executiontest.NewHarness(b, addSingleQueryContracts, func(genesis *protocol.Genesis) { genesis.External.SetPin(pin.Ref) })
+	h := executiontest.NewHarness(b, addContracts, addSingleQueryContracts, func(genesis *protocol.Genesis) { genesis.External.SetPin(pin.Ref) })
 	withoutPrefetch := viewsFunc(func(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		view, err := views(ctx, pinHash)
 		return struct{ bitcoin.View }{view}, err
@@ -241,14 +188,16 @@ func BenchmarkColdQueries(b *testing.B) {
 		drawID                       func() [32]byte
 	}{
 		{"Plain", 100, 20, valueAdder, drawStoredID},
+		{"PlainUnpredictable", 100, 20, valueChecker, drawStoredID},
 		{"OneTransaction", 1, 2000, valueAdder, drawStoredID},
-		{"Unpredictable", 1, 2000, valueChecker, drawStoredID},
+		{"OneUnpredictable", 1, 2000, valueChecker, drawStoredID},
 		{"Absent", 1, 2000, valueAdder, drawAbsentID},
+		{"NoQueries", 12, 500, infiniteLoop, drawAbsentID},
 	} {
-		for _, variant := range []struct {
+		for _, variant := range slices.Repeat([]struct {
 			name  string
 			views execution.Views
-		}{{"serial", withoutPrefetch}, {"prefetch", views}} {
+		}{{"serial", withoutPrefetch}, {"prefetch", views}}, 5) {
 			b.Run(workload.name+"/"+variant.name, func(b *testing.B) {
 				h.Config.Views, h.Config.CacheBytes = variant.views, 64<<20
 				h.Reopen()

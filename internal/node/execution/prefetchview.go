@@ -7,17 +7,23 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// maxWaitsPerTransaction is the number of queries for which a prefetched transaction gets true answers from disk. A wrong
-// prediction can end the transaction early, so it pays only where the waits of one transaction would delay the block.
-const maxWaitsPerTransaction = 32
+// These limit the queries for which one run of a transaction waits for true answers from disk. Each wait costs a thread switch.
+const (
+	// firstRunWaitCount covers a contract that batches its queries.
+	firstRunWaitCount = 2
+	// secondRunWaitCount applies after a prediction has ended the first run early.
+	secondRunWaitCount = 32
+)
 
-// prefetchView is the view of one prefetch worker. After maxWaitsPerTransaction, a query only starts its disk reads, and
-// is predicted to have the last true answer. So the reads of one long transaction overlap too.
+// prefetchView is the view of one prefetch worker. Once remainingWaitCount is 0, a query only starts its disk reads, and
+// is predicted to have the last true answer. So the reads of one transaction overlap too.
 type prefetchView struct {
 	bitcoin.DiskView
-	waitForDisk func(wait func())
-	// waitCount is that of the current transaction.
-	waitCount int
+	waitForDisk        func(wait func())
+	remainingWaitCount int
+	// predictedWaits has an element for each predicted query, and predictedIDs the ids of those for outputs.
+	predictedWaits []func()
+	predictedIDs   []bitcoin.OutputID
 
 	lastOutput        bitcoin.Output
 	lastConfirmations uint32
@@ -29,12 +35,28 @@ func (v *prefetchView) finishReads(wait func()) bool {
 	if wait == nil {
 		return true
 	}
-	if v.waitCount == maxWaitsPerTransaction {
+	if v.remainingWaitCount == 0 {
+		v.predictedWaits = append(v.predictedWaits, wait)
 		return false
 	}
-	v.waitCount++
+	v.remainingWaitCount--
 	v.waitForDisk(wait)
 	return true
+}
+
+// finishPredictions waits for the reads of the predicted queries, caches their outputs, and returns their number.
+func (v *prefetchView) finishPredictions() int {
+	waits, ids := v.predictedWaits, v.predictedIDs
+	if len(waits) > 0 {
+		v.waitForDisk(func() {
+			for _, wait := range waits {
+				wait()
+			}
+		})
+		_ = v.DiskView.GetOutputsByID(ids, make([]bitcoin.Output, len(ids))) // The execution reports a failure.
+	}
+	v.predictedWaits, v.predictedIDs = waits[:0], ids[:0]
+	return len(waits)
 }
 
 // answerOutputs either calls query, which fills outputs, or predicts the outputs with ids.
@@ -46,6 +68,7 @@ func (v *prefetchView) answerOutputs(ids []bitcoin.OutputID, outputs []bitcoin.O
 		}
 		return err
 	}
+	v.predictedIDs = append(v.predictedIDs, ids...)
 	for index := range outputs {
 		if outputs[index] = v.lastOutput; v.lastOutput.Status != bitcoin.StatusAbsent {
 			outputs[index].ID = ids[index]

@@ -68,12 +68,6 @@ func evictTable(b testing.TB, store *Store, evicted *table) {
 	require.NoError(b, store.directory.evictPages(evicted))
 }
 
-func countDiskReadBytes(b *testing.B) float64 {
-	var usage unix.Rusage
-	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	return float64(usage.Inblock) * 512
-}
-
 // BenchmarkCold measures a store whose files are not in the page cache. Run it with -benchtime 1x.
 func BenchmarkCold(b *testing.B) {
 	config := newConfig()
@@ -93,10 +87,10 @@ func BenchmarkCold(b *testing.B) {
 				evictTable(b, store, member)
 			}
 			require.NoError(b, store.Close())
-			startBytes := countDiskReadBytes(b)
+			startBytes := process.CountDiskReadBytes()
 			b.StartTimer()
 			store = openStore(b, config)
-			b.ReportMetric((countDiskReadBytes(b)-startBytes)/1e6, "MB-read")
+			b.ReportMetric(float64(process.CountDiskReadBytes()-startBytes)/1e6, "MB-read")
 		}
 	})
 	b.Run("scan", func(b *testing.B) {
