@@ -33,7 +33,7 @@ type Request struct {
 	Index uint64 `json:"index"`
 }
 
-// reply is the JSON body of a success. A refusal is a text, with status 410 for ErrUnprovable and otherwise 400 or 503.
+// reply is the JSON body of a success. A refusal is a text, with status 400 for an invalid request, 410 for ErrUnprovable, and otherwise 503.
 type reply struct {
 	PublicKey hexutil.Bytes `json:"public_key"`
 	Signature hexutil.Bytes `json:"signature"`
@@ -64,6 +64,8 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	case err == nil:
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(reply{s.Key.PublicKey.SerializeCompressed(), signature})
+	case errors.Is(err, errNotAnnounced):
+		http.Error(writer, formatError(err), http.StatusBadRequest)
 	case errors.Is(err, ErrUnprovable):
 		http.Error(writer, formatError(err), http.StatusGone)
 	default:

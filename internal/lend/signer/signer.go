@@ -45,6 +45,9 @@ const (
 // ErrUnprovable means that the signer has no proof of an announcement, and that one of its nodes may never supply it.
 var ErrUnprovable = errors.New("the node cannot prove the announcement")
 
+// errNotAnnounced means that no repetition of a request can succeed.
+var errNotAnnounced = errors.New("announces no payment")
+
 // Node is the part of *client.Client that the signer uses.
 type Node interface {
 	verify.HeaderSource
@@ -229,7 +232,7 @@ func (s *Service) signPayment(ctx context.Context, request Request) ([]byte, err
 	}
 	index := slices.IndexFunc(payments, func(payment lend.Payment) bool { return payment.Index == request.Index })
 	if index < 0 {
-		return nil, fmt.Errorf("transaction %s announces no payment of payout %d of contract %s", request.Announcement, request.Index, s.Deployment.Lend)
+		return nil, fmt.Errorf("transaction %s %w of payout %d of contract %s", request.Announcement, errNotAnnounced, request.Index, s.Deployment.Lend)
 	}
 	payment, txid := payments[index], payments[index].Transaction.TxHash()
 	spend, err := payment.NewSpend(s.schemes)

@@ -143,7 +143,8 @@ func TestSignerRefusesWhatItsContractDidNotAnnounce(t *testing.T) {
 	require.ErrorContains(t, f.requestSignature(ofOtherContract), "announces no payment of payout 0")
 	require.ErrorContains(t, f.requestSignature(lend.Payment{Announcement: payment.Announcement, Index: 1}), "announces no payment of payout 1")
 	require.ErrorIs(t, f.requestSignature(lend.Payment{Announcement: common.MaxHash}), ErrUnprovable)
-	for _, body := range []string{"", "[]", `{"index": -1}`, `{"index": 0, "transaction": "0x03"}`, strings.Repeat(" ", maxBodyBytes) + "{}"} {
+	unannounced := `{"announcement": "` + payment.Announcement.Hex() + `", "index": 1}`
+	for _, body := range []string{unannounced, "", "[]", `{"index": -1}`, `{"index": 0, "transaction": "0x03"}`, strings.Repeat(" ", maxBodyBytes) + "{}"} {
 		require.Equal(t, http.StatusBadRequest, f.getPage(http.MethodPost, signPath, body).Code, body)
 	}
 	require.Zero(t, f.service.publishedStatus.Load().dailyOutflow)
