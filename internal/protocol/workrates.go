@@ -116,22 +116,23 @@ func newVersion4Rates() *WorkRates {
 	rates := version2Rates
 	rates.ChecksSurchargeAtEnd, rates.DiscountedGas = true, 0
 	rates.Opcodes = []OpcodeRate{
-		{110, slices.Concat(listNumbered("PUSH", 0, 32), listNumbered("DUP", 1, 16), listNumbered("SWAP", 1, 16), []string{"POP"})},
-		{130, []string{"ADD", "SUB", "LT", "GT", "EQ", "ISZERO", "AND", "OR", "XOR", "NOT", "MLOAD", "MSTORE"}},
-		{200, []string{"JUMPI"}},
-		{250, []string{"JUMP"}},
+		{120, slices.Concat(listNumbered("PUSH", 0, 32), listNumbered("DUP", 1, 16), listNumbered("SWAP", 1, 16), []string{"POP"})},
+		{140, []string{"ADD", "SUB", "LT", "GT", "EQ", "ISZERO", "AND", "OR", "XOR", "NOT", "MLOAD", "MSTORE"}},
+		{160, []string{"JUMP", "JUMPI"}},
 		{700, []string{"DIV", "MOD"}},
 		{1000, []string{"SDIV", "SMOD", "ADDMOD"}},
-		{1600, []string{"MULMOD"}},
+		{1800, []string{"MULMOD"}},
 		{1500, []string{"CALL", "CALLCODE", "DELEGATECALL", "STATICCALL"}},
 	}
 	rates.Transaction.Total, rates.EntryByte.Total = 8400, 1
-	rates.SlotAccess, rates.KeccakBlock = 7, 15
+	rates.SlotAccess, rates.KeccakBlock = 7, 17
 	rates.SlotChange.Total, rates.Log.Total = 400, 120
 	rates.Query, rates.QueryItem, rates.QuerySlot = 140, 45, 11
 	rates.PrecompilePercent = maps.Clone(rates.PrecompilePercent)
 	maps.Copy(rates.PrecompilePercent, map[common.Address]int64{
+		{19: 0x06}: 220, // BN254_ADD
 		{19: 0x07}: 140, // BN254_MUL
+		{19: 0x0b}: 170, // BLS12_G1ADD
 		{19: 0x10}: 170, // BLS12_MAP_FP_TO_G1
 		{19: 0x11}: 160, // BLS12_MAP_FP2_TO_G2
 	})

@@ -190,7 +190,7 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 	t.Parallel()
 	const releasedDigest = "fe5f13c43c7533cf67acb2d5c25b0b256abf179a2c6c4262a1a1bd29afc7d319"
 	workloads := append(listOpcodeWorkloads(), listPrecompileWorkloads(t)...)
-	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: "40f30e544ae8232ccf638b977a68ce29e7ba48fc46bd4294a3dfbddadcba0055"} {
+	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: "c89193acf5ed3904d029be420f0199440c28d848af99633360566220f981c9aa"} {
 		h, digest := newSurveyHarness(t, version, workloads), sha256.New()
 		for index, w := range workloads {
 			gasLimit := loopReserveGas + 40*uint64(len(w.input))
@@ -225,7 +225,7 @@ func TestOpcodeCostsItsRateUnlessItsFrameHalts(t *testing.T) {
 		return h.ExecuteBlock(nil, signCall(h, 0, target, loopReserveGas, nil)).Works[0].Total
 	}
 	// These rates are in hundredths, so they are also the work of repeatCount opcodes.
-	const stackRate, additionRate, productRate, productGas = 110, 130, 1600, 800
+	const stackRate, additionRate, productRate, productGas = 120, 140, 1800, 800
 	addition, product := program.New().Op(vm.PUSH0, vm.ADD), program.New().Op(vm.PUSH0, vm.PUSH0, vm.MULMOD)
 	for _, lastOpcode := range []vm.OpCode{vm.STOP, vm.REVERT} {
 		emptyWork := measureWork(program.New(), lastOpcode)
