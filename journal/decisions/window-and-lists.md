@@ -50,6 +50,7 @@ A lying leader cannot reach that lag, because the latest acknowledgement is a du
 | Allowance for invalid entries | A quarter of an interval | About 1,000 entries. It is outside the window, so machines that are over four times slower than the rates fall behind under junk. A smaller one would stop the honest blocks that follow a cut. |
 | Payload bytes | 1.5 MiB | Computed: a relay of 150 validators sends 11 MB, or 90 ms at 1 Gbit/s. 4 MiB took 240 ms. |
 | Byte rate | 24 KiB for each ms | A mission transaction stores about 1,530 bytes, so the old rate capped the chain at 10,700 a second. |
+| Serial rate | 75,000 for each ms, as before | 90,000 was tried. With 49 costly leaders among 150 simulated validators, it raised the median wait from 3.4 s to 10 s, and leaders resigned one after another. |
 
 ## Costs
 
