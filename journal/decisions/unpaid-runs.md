@@ -19,7 +19,7 @@ The table has wall time over chain time: a validator falls behind above 1. Each 
 - **Runs inside a block** need no limit for safety. They end with the block, so they use at most four times its serial work, which is less than the total budget.
   The limit now only suspends them until the block reaches an entry whose run the budget overlaps with earlier ones. After such a block, none is suspended for 2 s.
   That still saves the CPU time of a leader's payloads in which the first transaction exhausts the budget.
-- **Code without jumps** ignores `EVM.Cancel`, and outlasts its block. Beyond a quarter of a core of that, workers use a tracer that checks for cancellation at each opcode.
+- **Code without jumps** ignores `EVM.Cancel`, and outlasts its block. Beyond a quarter of a core of that, workers use a tracer that checks for cancellation at each opcode. [Our own interpreter](interpreter.md) has since replaced that tracer.
 - **A precompile call** cannot be interrupted at all, and could last an estimated 130 ms. A run now stops before one above 250,000 units, and the meter counts that transaction as serial work.
 
 | Not built | Why |

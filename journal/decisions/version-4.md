@@ -17,7 +17,7 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | One definition of a full block, one of its duration, and an allowance for invalid entries | The same |
 | Two lists in a payload: by tip, and by sender in turn | The same |
 | The block that carries a seed records the leaders whose terms ended early | The same |
-| Work is priced for each opcode, with higher limits on bytes and gas | [Opcode prices](opcode-prices.md) |
+| Work is priced for each opcode | [Opcode prices](opcode-prices.md) |
 | `getBalance`, `listOutputs` and `getSpender` | To be measured against an index of registered scripts |
 
 | Contract version 4 | Design |

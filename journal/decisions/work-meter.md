@@ -7,7 +7,7 @@ One wallet could stop the chain for minutes, for 28 gwei: a block of BLS12-381 m
 All times are from a shared 32-core VM at a load average of 35 to 60, with `GOMAXPROCS=4`. Single runs differ by a third.
 
 ## The unit
-Without a tracer, the meter cannot tell `MULMOD` from `ADD`. So a unit is one gas of the slowest plain opcode, and everything that the meter can see is priced against it.
+Without a tracer, the meter cannot tell `MULMOD` from `ADD`. So a unit is one gas of the slowest plain opcode, and everything that the meter can see is priced against it. Rules version 4 [prices each opcode](opcode-prices.md).
 
 | ns for each gas | Opcode |
 |---|---|

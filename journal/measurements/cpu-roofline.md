@@ -179,7 +179,8 @@ The three consensus figures say nothing about execution. Pinchain's transfer tak
 
 ## 7. Decision
 
-Build rows 1 to 3 and 5 to 10. Row 2 reverses [the earlier rejection](../decisions/interpreter.md): traces save 48 µs and a third of the serial path, and allow row 1's pricing.
+Build rows 1 to 3 and 5 to 10. Row 2 reverses [an earlier rejection](../decisions/interpreter.md): traces save 48 µs and a third of the serial path, and allow row 1's pricing.
+Rows 1, 2 and 8 are reported in [the interpreter](../decisions/interpreter.md), which replaced `experiments/interpreter`, and in [opcode prices](../decisions/opcode-prices.md).
 Row 4 stays an experiment. It is our own curve arithmetic, where an error forges signatures, and it needs AVX-512.
 
 ## 8. The probes
