@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -22,6 +24,16 @@ func (c *Client) LiquidateDeposits(ctx context.Context, seizures []contracts.Sei
 		return nil, fmt.Errorf("approve %s: %w", FormatAmount(budget), err)
 	}
 	return c.sendToVersion4(ctx, lendBinding.PackLiquidateDeposits(seizures, payeeScript))
+}
+
+// CheckLiquidationsResumed returns the error with which the contract would refuse every liquidation. It sends no transaction.
+func (r *Reader) CheckLiquidationsResumed(ctx context.Context) error {
+	// These checks precede the lookup of the deposit.
+	_, err := r.node.CallContract(ctx, ethereum.CallMsg{To: &r.Deployment.Lend, Data: lendBinding.PackLiquidate(common.Hash{}, common.Big0, nil)}, nil)
+	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePrice", "StalePin", "PinCatchingUp", "LiquidationGracePeriod") {
+		return err
+	}
+	return nil
 }
 
 // ListBatchRefusals returns the error of each refused item of a batch, by its index. The other items succeeded.

@@ -24,10 +24,10 @@ type Setting struct {
 // ListSettings returns a Setting that reads and writes each field of parameters.
 func ListSettings(parameters *contracts.RiskParameters) []Setting {
 	return []Setting{
-		newPercentSetting("loan-to-value", "debt limit, in percent of the collateral", &parameters.LoanToValueBps),
-		newPercentSetting("liquidation-threshold", "debt that permits liquidation, in percent of the collateral", &parameters.LiquidationThresholdBps),
-		newPercentSetting("liquidation-bonus", "liquidator's bonus, in percent of the repayment", &parameters.LiquidationBonusBps),
-		newPercentSetting("interest-rate", "interest, in percent a year", &parameters.InterestRateBps),
+		NewPercentSetting("loan-to-value", "debt limit, in percent of the collateral", &parameters.LoanToValueBps),
+		NewPercentSetting("liquidation-threshold", "debt that permits liquidation, in percent of the collateral", &parameters.LiquidationThresholdBps),
+		NewPercentSetting("liquidation-bonus", "liquidator's bonus, in percent of the repayment", &parameters.LiquidationBonusBps),
+		NewPercentSetting("interest-rate", "interest, in percent a year", &parameters.InterestRateBps),
 		newDurationSetting("max-pin-age", "pin age above which claims, loans and releases are refused", &parameters.MaxPinAge),
 		newDurationSetting("max-price-age", "age above which the price is stale", &parameters.MaxPriceAge),
 		newDecimalSetting("min-deposit", "smallest output that can be claimed, in coins", &parameters.MinDepositValue, CoinDecimals, " coin"),
@@ -36,7 +36,7 @@ func ListSettings(parameters *contracts.RiskParameters) []Setting {
 
 // NewPriceChangeSetting returns the Setting of the bound on a price change, which version 1 lacks.
 func NewPriceChangeSetting(bps *uint16) Setting {
-	return newPercentSetting("max-price-change", "largest difference of two prices within an hour, in percent of the higher", bps)
+	return NewPercentSetting("max-price-change", "largest difference of two prices within an hour, in percent of the higher", bps)
 }
 
 // ListVaultSettings returns a Setting that reads and writes each field of terms.
@@ -53,8 +53,8 @@ func ListVaultSettings(terms *contracts.VaultTerms) []Setting {
 				return err
 			},
 		},
-		newPercentSetting("target-utilization", "lent share of the assets, in percent, from which the premium rises", &terms.TargetUtilizationBps),
-		newPercentSetting("max-premium", "addition to the interest rate when all assets are lent, in percent a year", &terms.MaxPremiumBps),
+		NewPercentSetting("target-utilization", "lent share of the assets, in percent, from which the premium rises", &terms.TargetUtilizationBps),
+		NewPercentSetting("max-premium", "addition to the interest rate when all assets are lent, in percent a year", &terms.MaxPremiumBps),
 	}
 }
 
@@ -96,7 +96,8 @@ func NewTimelockSetting(seconds *uint32) Setting {
 	return setting
 }
 
-func newPercentSetting(name, description string, bps *uint16) Setting {
+// NewPercentSetting returns a Setting that stores a percentage in basis points.
+func NewPercentSetting(name, description string, bps *uint16) Setting {
 	setting := newDecimalSetting(name, description, bps, PercentDecimals, "%")
 	parsePercent := setting.Parse
 	setting.Parse = func(text string) error {

@@ -13,8 +13,8 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/pinchain/pinchain/internal/lend/service"
 )
 
 const (
@@ -41,12 +41,8 @@ type reply struct {
 
 // NewServer serves the requests to sign, /healthz and /metrics.
 func (s *Service) NewServer() *http.Server {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(s.collectMetrics))
-	pages := http.NewServeMux()
+	pages := service.NewMonitoringPages(metricPrefix, s.getReport)
 	pages.HandleFunc("POST "+signPath, s.serveRequest)
-	pages.HandleFunc("GET /healthz", s.serveHealth)
-	pages.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	return &http.Server{Handler: pages, ReadTimeout: 2 * requestTimeout, WriteTimeout: 2 * requestTimeout}
 }
 
@@ -65,11 +61,11 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(reply{s.Key.PublicKey.SerializeCompressed(), signature})
 	case errors.Is(err, errNotAnnounced):
-		http.Error(writer, formatError(err), http.StatusBadRequest)
+		http.Error(writer, service.FormatError(err), http.StatusBadRequest)
 	case errors.Is(err, ErrUnprovable):
-		http.Error(writer, formatError(err), http.StatusGone)
+		http.Error(writer, service.FormatError(err), http.StatusGone)
 	default:
-		http.Error(writer, formatError(err), http.StatusServiceUnavailable)
+		http.Error(writer, service.FormatError(err), http.StatusServiceUnavailable)
 	}
 }
 

@@ -2,13 +2,11 @@ package signer
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/lend/service"
 )
 
 const (
@@ -40,23 +38,18 @@ func (s *Service) publishStatus() {
 	s.publishedStatus.Store(new(s.status))
 }
 
-// formatError returns the start of err as one line, because a node can choose that text.
-func formatError(err error) string {
-	return strings.ReplaceAll(fmt.Sprintf("%.1000v", err), "\n", "; ")
-}
-
 func (s *status) listProblems(now time.Time) (problems []string) {
 	if age := now.Sub(s.syncTime).Truncate(time.Second); age > maxSyncAge {
-		problems = append(problems, fmt.Sprintf("cannot follow the anchors: no round has succeeded for %s: %s", age, formatError(s.syncErr)))
+		problems = append(problems, fmt.Sprintf("cannot follow the anchors: no round has succeeded for %s: %s", age, service.FormatError(s.syncErr)))
 	}
 	if age := now.Sub(s.tipTime).Truncate(time.Second); age > s.maxTipAge {
 		problems = append(problems, fmt.Sprintf("stale external tip: its age is %s, and the limit is %s", age, s.maxTipAge))
 	}
 	if now.Sub(s.limitTime) < limitProblemTime {
-		problems = append(problems, "refused by the daily limit: "+formatError(s.limitErr))
+		problems = append(problems, "refused by the daily limit: "+service.FormatError(s.limitErr))
 	}
 	if s.keyStoreErr != nil {
-		problems = append(problems, "cannot use the key store: "+formatError(s.keyStoreErr))
+		problems = append(problems, "cannot use the key store: "+service.FormatError(s.keyStoreErr))
 	}
 	return problems
 }
@@ -68,39 +61,20 @@ func (s *Service) logProblems() {
 	}
 }
 
-func (s *Service) serveHealth(writer http.ResponseWriter, _ *http.Request) {
-	if problems := s.publishedStatus.Load().listProblems(time.Now()); len(problems) > 0 {
-		http.Error(writer, strings.Join(problems, "\n"), http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "healthy")
-}
-
-func (s *Service) collectMetrics(output chan<- prometheus.Metric) {
+func (s *Service) getReport() service.Report {
 	published := s.publishedStatus.Load()
 	convertBool := map[bool]float64{true: 1}
-	for _, metric := range []struct {
-		name  string
-		value float64
-		help  string
-	}{
-		{"problems", float64(len(published.listProblems(time.Now()))), "Problems that /healthz lists."},
-		{"sync_age_seconds", time.Since(published.syncTime).Seconds(), "Time since the last round that reached the external peers and a node."},
-		{"external_tip_height", float64(published.externalHeight), "Height of the last scanned external block."},
-		{"external_tip_age_seconds", time.Since(published.tipTime).Seconds(), "Time since that height changed."},
-		{"max_external_tip_age_seconds", published.maxTipAge.Seconds(), "Age above which the external tip is stale on this network."},
-		{"superfinal_height", float64(published.superfinalHeight), "Highest local block that is superfinal by the signer's own scan."},
-		{"daily_outflow_satoshis", float64(published.dailyOutflow), "Value that the payments of the last 24 hours take out of custody."},
-		{"daily_limit_satoshis", float64(s.DailyLimit), "The limit of that value."},
-		{"limit_refusing", convertBool[time.Since(published.limitTime) < limitProblemTime], "1 if the limit has refused a payment in the last 5 minutes."},
-		{"key_store_failing", convertBool[published.keyStoreErr != nil], "1 if the last request to the key store failed."},
-		{"signatures_total", float64(published.signatureCount), "Requests that this process answered with a signature."},
-		{"refusals_total", float64(published.refusalCount), "Requests that this process refused."},
-	} {
-		kind := prometheus.GaugeValue
-		if strings.HasSuffix(metric.name, "_total") {
-			kind = prometheus.CounterValue
-		}
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+metric.name, metric.help, nil, nil), kind, metric.value)
-	}
+	return service.Report{Problems: published.listProblems(time.Now()), Metrics: []service.Metric{
+		{Name: "sync_age_seconds", Value: time.Since(published.syncTime).Seconds(), Help: "Time since the last round that reached the external peers and a node."},
+		{Name: "external_tip_height", Value: float64(published.externalHeight), Help: "Height of the last scanned external block."},
+		{Name: "external_tip_age_seconds", Value: time.Since(published.tipTime).Seconds(), Help: "Time since that height changed."},
+		{Name: "max_external_tip_age_seconds", Value: published.maxTipAge.Seconds(), Help: "Age above which the external tip is stale on this network."},
+		{Name: "superfinal_height", Value: float64(published.superfinalHeight), Help: "Highest local block that is superfinal by the signer's own scan."},
+		{Name: "daily_outflow_satoshis", Value: float64(published.dailyOutflow), Help: "Value that the payments of the last 24 hours take out of custody."},
+		{Name: "daily_limit_satoshis", Value: float64(s.DailyLimit), Help: "The limit of that value."},
+		{Name: "limit_refusing", Value: convertBool[time.Since(published.limitTime) < limitProblemTime], Help: "1 if the limit has refused a payment in the last 5 minutes."},
+		{Name: "key_store_failing", Value: convertBool[published.keyStoreErr != nil], Help: "1 if the last request to the key store failed."},
+		{Name: "signatures_total", Value: float64(published.signatureCount), Help: "Requests that this process answered with a signature."},
+		{Name: "refusals_total", Value: float64(published.refusalCount), Help: "Requests that this process refused."},
+	}}
 }
