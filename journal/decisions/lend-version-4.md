@@ -82,4 +82,4 @@ otherwise each update would change the hash in a scheduled `replaceParameters`, 
 
 ## Not built
 
-A token that the deployment does not create, partial releases and seizures, and services for the price feed and for liquidations.
+A token that the deployment does not create, and partial releases and seizures. The liquidator has no cache of the loan book and sends one transaction at a time, so it was not measured against the target of 10,000 positions in 30 s.
