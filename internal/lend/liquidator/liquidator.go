@@ -20,7 +20,7 @@ import (
 )
 
 // batchLength keeps the seizures of full positions within the gas limit of a transaction.
-const batchLength = 24
+const batchLength = 16
 
 var satoshisPerCoin = big.NewInt(1e8)
 
