@@ -145,8 +145,8 @@ func parseUint[T ~uint8 | ~uint32 | ~uint64](encoding []byte) (T, bool) {
 // buildDynamicResult overwrites buffer with the encoding of a sole dynamic value, and returns it with its zeroed content.
 func buildDynamicResult(buffer *[]byte, elementCount, elementBytes int) (encoding, content []byte) {
 	contentWords := (elementCount*elementBytes + abiword.Size - 1) / abiword.Size
-	encoding = append((*buffer)[:0], make([]byte, (2+contentWords)*abiword.Size)...)
-	*buffer = encoding
+	*buffer = append((*buffer)[:0], make([]byte, (2+contentWords)*abiword.Size)...)
+	encoding = *buffer
 	putWord(encoding, 0, abiword.FromUint[uint8](abiword.Size))
 	putWord(encoding, 1, abiword.FromUint(uint64(elementCount)))
 	return encoding, encoding[2*abiword.Size:]
