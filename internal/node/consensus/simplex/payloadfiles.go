@@ -13,8 +13,8 @@ import (
 const (
 	minFilePayloadBytes = 64 << 10
 	maxFileSyncTime     = 40 * time.Millisecond
-	// syncTimeWeight is the number of syncs that payloadFiles.syncTime roughly averages.
-	syncTimeWeight = 16
+	// slowDiskSyncCount consecutive slow syncs indicate the disk. A lack of CPU time delays only some of them.
+	slowDiskSyncCount = 8
 )
 
 // storedRecord is the value of a Record.
@@ -31,8 +31,9 @@ type payloadFiles struct {
 	writer payloadfile.Writer
 	// lastViews has the highest view of a record that refers to each file. A file without records has view 0.
 	lastViews map[payloadfile.FileNumber]View
-	// syncTime is the moving average of the commits of the log, and maxSyncTime its limit for the use of files.
-	syncTime, maxSyncTime time.Duration
+	// slowSyncCount is the number of consecutive commits of the log, up to the last, that took longer than maxSyncTime.
+	slowSyncCount int
+	maxSyncTime   time.Duration
 }
 
 func newPayloadFiles(directory payloadfile.Directory) payloadFiles {
@@ -43,7 +44,9 @@ func newPayloadFiles(directory payloadfile.Directory) payloadFiles {
 }
 
 func (f *payloadFiles) recordSyncTime(duration time.Duration) {
-	f.syncTime += (duration - f.syncTime) / syncTimeWeight
+	if f.slowSyncCount++; duration <= f.maxSyncTime {
+		f.slowSyncCount = 0
+	}
 }
 
 func (f *payloadFiles) recordReference(record *storedRecord) {
@@ -60,7 +63,7 @@ func (f *payloadFiles) storePayloads(records []Record) ([]storedRecord, error) {
 	)
 	for index, record := range records {
 		stored[index] = storedRecord{Vote: record.Vote, Certificate: record.Certificate, Block: record.Block}
-		if record.Block != nil && len(record.Block.Payload) >= minFilePayloadBytes && f.syncTime <= f.maxSyncTime {
+		if record.Block != nil && len(record.Block.Payload) >= minFilePayloadBytes && f.slowSyncCount < slowDiskSyncCount {
 			separated, payloads = append(separated, &stored[index]), append(payloads, record.Block.Payload)
 		}
 	}

@@ -63,7 +63,7 @@ func TestSlowSyncsKeepPayloadsInTheirRecordsUntilTheDiskRecovers(t *testing.T) {
 	require.NoError(t, err)
 	defer s.Close()
 	for expectedCount, syncTime := range []time.Duration{2 * maxFileSyncTime, maxFileSyncTime / 2} {
-		for range 2 * syncTimeWeight {
+		for range slowDiskSyncCount {
 			s.files.recordSyncTime(syncTime)
 		}
 		require.NoError(t, s.writeLog(WriteLog{Records: []Record{newLargeBlockRecord(1)}}, continuity.Mark{}))
