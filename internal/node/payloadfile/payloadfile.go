@@ -9,7 +9,8 @@
 //     ignores a torn tail.
 //   - Only the Writer that has created a file appends to it, and no byte is overwritten.
 //
-// A file is a sequence of Zstandard frames, without a header or an index.
+// A file is a sequence of S2 blocks, one for each payload, without a header or an index. A vote waits for the compression,
+// and Zstandard would take seven times as long to save 4%.
 package payloadfile
 
 import (
@@ -23,18 +24,14 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const fileSuffix = ".payloads"
 
-var (
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-	// The constructor does not fail without options.
-	decoder, _ = zstd.NewReader(nil)
-)
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // FileNumber identifies a file within one directory.
 type FileNumber uint64
@@ -99,7 +96,7 @@ func (d Directory) ReadPayload(location Location) ([]byte, error) {
 	if checksum := crc32.Checksum(compressed, castagnoliTable); checksum != location.Checksum {
 		return nil, errkind.Corruptf("%s has checksum %08x at offset %d, expected %08x", path, checksum, location.Offset, location.Checksum)
 	}
-	payload, err := decoder.DecodeAll(compressed, make([]byte, 0, 3*len(compressed)/2))
+	payload, err := s2.Decode(nil, compressed)
 	if err != nil {
 		return nil, errkind.Corruptf("decompress %s at offset %d: %w", path, location.Offset, err)
 	}

@@ -16,10 +16,10 @@ func newWriter() *Writer {
 	return &Writer{Directory: Directory{vfs.NewMem(), "/"}, Catalog: new(Catalog), FileBytes: DefaultFileBytes}
 }
 
-func TestPayloadsOfAnyNumberOfFramesAreReadBack(t *testing.T) {
+func TestPayloadsOfAnyLengthAreReadBack(t *testing.T) {
 	writer, source := newWriter(), rand.NewChaCha8([32]byte{})
 	var payloads [][]byte
-	for _, length := range []int{3*frameBytes + 1, 1, frameBytes, frameBytes + 1} {
+	for _, length := range []int{100_000, 1, 5_000_000, 70_000} {
 		payload := make([]byte, length)
 		_, _ = source.Read(payload[length/2:]) // It never fails.
 		payloads = append(payloads, payload)

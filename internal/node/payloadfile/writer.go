@@ -4,25 +4,15 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
-	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 )
 
-const (
-	// DefaultFileBytes gives about 2,000 files a day at the mission load.
-	DefaultFileBytes = 64 << 20
-	// frameBytes of a payload are compressed in one goroutine, in about 0.5 ms, because a vote waits for the result.
-	frameBytes = 128 << 10
-)
-
-// The constructor does not fail with these options. A Location has the checksum.
-var encoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-	zstd.WithWindowSize(frameBytes), zstd.WithEncoderConcurrency(4))
+// DefaultFileBytes gives about 2,000 files a day at the mission load.
+const DefaultFileBytes = 64 << 20
 
 // Writer appends payloads to new files. It is not safe for concurrent use.
 type Writer struct {
@@ -35,8 +25,8 @@ type Writer struct {
 	// file is nil between two files. end has its number, and its size as Offset.
 	file vfs.File
 	end  Location
-	// frames are buffers for compression.
-	frames [][]byte
+	// compressed is the buffer for one payload.
+	compressed []byte
 }
 
 // AppendPayloads returns the location of each payload, once all are durable. It takes one sync, and another for a new file.
@@ -52,13 +42,12 @@ func (w *Writer) AppendPayloads(payloads [][]byte) (locations []Location, err er
 		}
 	}
 	for _, payload := range payloads {
+		w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], payload)
 		location := w.end
-		for _, frame := range w.compressPayload(payload) {
-			location.ByteCount += uint32(len(frame))
-			location.Checksum = crc32.Update(location.Checksum, castagnoliTable, frame) // First, because Write may modify frame.
-			if _, err := w.file.Write(frame); err != nil {
-				return nil, err
-			}
+		location.ByteCount = uint32(len(w.compressed))
+		location.Checksum = crc32.Checksum(w.compressed, castagnoliTable) // First, because Write may modify its argument.
+		if _, err := w.file.Write(w.compressed); err != nil {
+			return nil, err
 		}
 		w.end.Offset += location.ByteCount
 		locations = append(locations, location)
@@ -81,20 +70,6 @@ func (w *Writer) createFile() (err error) {
 	}
 	w.file = file
 	return durablefs.SyncDirectory(w.Directory.FS, w.Directory.Path)
-}
-
-// compressPayload returns frames that are valid until its next call.
-func (w *Writer) compressPayload(payload []byte) [][]byte {
-	parts := slices.Collect(slices.Chunk(payload, frameBytes))
-	for len(w.frames) < len(parts) {
-		w.frames = append(w.frames, nil)
-	}
-	var workers sync.WaitGroup
-	for index, part := range parts {
-		workers.Go(func() { w.frames[index] = encoder.EncodeAll(part, w.frames[index][:0]) })
-	}
-	workers.Wait()
-	return w.frames[:len(parts)]
 }
 
 // IsWriting reports whether the file with number can receive further payloads.
