@@ -161,6 +161,21 @@ func TestMigrationFeeIsBoundedAndCausesNoLiquidation(t *testing.T) {
 	f.requireRevert("PositionLiquidatable")(f.operator.MigrateDeposit(ctx, id, migrationFee))
 }
 
+func TestMigrationFeeIsAtMostATenthAndTheCostAtTheHighestFeeRate(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	for range 2 { // From a single key, and then from a quorum.
+		deposits, maxFee := f.confirmPayment(10_000, coin), f.scheme.Keys.ComputeMigrationFee(200)
+		for vout := range 2 {
+			f.requireSuccess(f.claimDeposit(f.borrower, deposits.getOutpoint(vout)))
+		}
+		f.addKey()
+		for vout, fee := range []uint64{1000, maxFee} {
+			f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, deposits.getID(vout), fee+1))
+			f.requireSuccess(f.operator.MigrateDeposit(ctx, deposits.getID(vout), fee))
+		}
+	}
+}
+
 func TestSuccessorOfAnEvictedDepositIsEvicted(t *testing.T) {
 	f := newFixture(t)
 	smallest := f.creditDeposits(10_000)

@@ -121,7 +121,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         emit DepositSeized(deposit.account, outputId, msg.sender, repayment, collateral, debt);
         _createPayout(outputId, DepositState.SEIZED, payeeScript, surplusValue);
         _reportBadDebt(deposit.account, collateral);
-        if (debt != 0 && _positions[deposit.account].depositCount == 0) _writeOffDebt(deposit.account);
+        if (debt != 0 && _isCollateralExhausted(_positions[deposit.account])) _writeOffDebt(deposit.account);
         _token.safeTransferFrom(msg.sender, address(this), repayment);
     }
 

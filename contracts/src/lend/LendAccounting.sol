@@ -44,7 +44,7 @@ abstract contract LendAccounting is LendTimelock, LendCollateral {
         for (uint256 endIndex = index + Math.min(maxCount, _accounts.length - index); index < endIndex; ++index) {
             Position storage position = _positions[_accounts[index]];
             if (position.principal == 0 || position.debtStatus == DebtStatus.WRITTEN_OFF) continue;
-            if (position.depositCount == 0) _writeOffDebt(_accounts[index]);
+            if (_isCollateralExhausted(position)) _writeOffDebt(_accounts[index]);
             else _setDebtStatus(position, DebtStatus.COUNTED);
         }
         _countedAccountCount = uint64(index);

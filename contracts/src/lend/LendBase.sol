@@ -15,6 +15,7 @@ abstract contract LendBase is LendStorage, PausableUpgradeable {
     using SafeERC20 for IERC20;
 
     uint16 private constant DEFAULT_FEE_RATE = 5;
+    uint16 private constant DEFAULT_MAX_FEE_RATE = 200;
 
     error ZeroAmount();
     error InvalidParameter(string name);
@@ -51,6 +52,10 @@ abstract contract LendBase is LendStorage, PausableUpgradeable {
     /// @dev Never 0.
     function _getFeeRate() internal view returns (uint16) {
         return _feeRate == 0 ? DEFAULT_FEE_RATE : _feeRate;
+    }
+
+    function _getMaxFeeRate() internal view returns (uint16) {
+        return _maxFeeRate == 0 ? DEFAULT_MAX_FEE_RATE : _maxFeeRate;
     }
 
     function _getTxid(bytes32 outputId) internal view returns (bytes32) {

@@ -2,8 +2,10 @@
 pragma solidity ^0.8.28;
 
 import {IAccessControl} from "@openzeppelin/contracts/access/IAccessControl.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {IExternalChain} from "../IExternalChain.sol";
+import {DepositKeys} from "./DepositKeys.sol";
 import {LendBatches} from "./LendBatches.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendPayouts} from "./LendPayouts.sol";
@@ -36,6 +38,7 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
     /// @notice Orders the move of a deposit from an older key version to the newest. So an admin can deduct
     /// one fee for each key version, which waits for the timelock.
     /// @param feeValue The external fee plus the anchor. It is deducted from the deposit, and is at most a tenth of it.
+    /// Its rate is at most the upper bound of `setFeeRateBounds`.
     function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyAdmin {
         Deposit memory deposit = _deposits[outputId];
         (DepositState state, uint256 index) = _locateDeposit(outputId);
@@ -43,9 +46,9 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
         require(_isSpendable(outputId), DepositNotSpendable(outputId));
         uint8 keyVersion = _getKeyVersion();
         require(deposit.keyVersion < keyVersion, AlreadyMigrated(keyVersion));
-        require(feeValue > ANCHOR_VALUE && feeValue <= deposit.value / 10, InvalidMigrationFee(feeValue, deposit.value / 10));
-
         bytes memory script = _buildDepositScript(deposit.account, keyVersion);
+        _requireMigrationFee(deposit, script, feeValue);
+
         bytes32 txid = PaymentEncoding.hashTransaction(
             PaymentEncoding.encodeTransfer(_buildInput(outputId), PaymentEncoding.Output(deposit.value - feeValue, script))
         );
@@ -71,5 +74,12 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
         (payout.feeRate, payout.localHeight) = (_getFeeRate(), uint64(block.number));
         payout.externalBlockHash = _getExternalBlockHash(outputId);
         emit PayoutReissued(outputId);
+    }
+
+    function _requireMigrationFee(Deposit memory deposit, bytes memory successorScript, uint56 feeValue) private view {
+        uint256 witnessSize = DepositKeys.getWitnessSize(_custodianKeys[deposit.keyVersion]);
+        uint256 maxCost = PaymentEncoding.computeTransferCost(successorScript, _getMaxFeeRate(), witnessSize);
+        uint64 maxValue = uint64(Math.min(deposit.value / 10, maxCost));
+        require(feeValue > ANCHOR_VALUE && feeValue <= maxValue, InvalidMigrationFee(feeValue, maxValue));
     }
 }

@@ -53,6 +53,12 @@ abstract contract LendDebt is LendBase {
         if (badDebt != 0) emit BadDebtDetected(account, badDebt);
     }
 
+    /// @dev Only then is a debt written off without an admin. Otherwise its borrower could buy shares during a reorg
+    /// at the reduced value, and so get most of the later repayment back.
+    function _isCollateralExhausted(Position storage position) internal view returns (bool) {
+        return position.depositCount == 0 && !position.hasEvictedImpairedDeposit;
+    }
+
     /// @dev Interest is simple between two changes of the debt, and is capitalized at each change.
     function _getDebt(Position storage position) internal view returns (uint256) {
         uint256 principal = position.principal;

@@ -87,6 +87,7 @@ abstract contract LendDeposits is LendRecords {
     function _evictDeposit(address account, uint256 index) private {
         Position storage position = _positions[account];
         emit DepositEvicted(account, position.outputIds[index]);
+        if (_isImpaired(position, index)) position.hasEvictedImpairedDeposit = true;
         _removeDeposit(position, index);
     }
 

@@ -17,7 +17,6 @@ abstract contract LendPrices is LendAccounting {
     uint256 private constant APPROVAL_PERIOD = 1 hours;
     uint256 private constant MAX_FEEDERS = 15;
     uint16 private constant DEFAULT_MIN_FEE_RATE = 1;
-    uint16 private constant DEFAULT_MAX_FEE_RATE = 200;
 
     event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PriceQuorumUpdated(uint8 quorum);
@@ -75,13 +74,14 @@ abstract contract LendPrices is LendAccounting {
     }
 
     /// @notice Sets a price outside the bound, after which no earlier price or report counts. It needs the approval
-    /// of a feeder, unless the caller is one.
+    /// of another feeder, unless the caller is a feeder and the quorum is 1.
     function forcePrice(uint256 price) external onlyRole(DEFAULT_ADMIN_ROLE) {
         PriceReport memory report = _createReport(price);
         bool isApproved = _forcedPriceApproval.price == price &&
             block.timestamp < _forcedPriceApproval.reportedAt + APPROVAL_PERIOD &&
+            _forcedPriceApprover != msg.sender &&
             hasRole(PRICE_FEED_ROLE, _forcedPriceApprover);
-        require(isApproved || hasRole(PRICE_FEED_ROLE, msg.sender), ForcedPriceNotApproved(price));
+        require(isApproved || (_priceQuorum < 2 && hasRole(PRICE_FEED_ROLE, msg.sender)), ForcedPriceNotApproved(price));
         delete _forcedPriceApproval;
         delete _priceRanges;
         _feeders.clear();
@@ -118,8 +118,7 @@ abstract contract LendPrices is LendAccounting {
     }
 
     function getFeeRate() public view returns (uint16 feeRate, uint16 minFeeRate, uint16 maxFeeRate) {
-        if (_minFeeRate == 0) return (_getFeeRate(), DEFAULT_MIN_FEE_RATE, DEFAULT_MAX_FEE_RATE);
-        return (_feeRate, _minFeeRate, _maxFeeRate);
+        return (_getFeeRate(), _minFeeRate == 0 ? DEFAULT_MIN_FEE_RATE : _minFeeRate, _getMaxFeeRate());
     }
 
     function _revokeRole(bytes32 role, address account) internal override returns (bool) {

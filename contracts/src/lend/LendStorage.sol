@@ -20,6 +20,8 @@ abstract contract LendStorage {
         uint8 depositCount;
         /// Whether a deposit of the account was ever migrated.
         bool hasMigrations;
+        /// Whether an impaired deposit was ever evicted. It may return, so a position without deposits may still have collateral.
+        bool hasEvictedImpairedDeposit;
         /// In the form of `ExternalChain.getStoredOutputs`. At most MAX_POSITION_DEPOSITS are in use.
         bytes32[256] outputIds;
         /// The debt when it was last changed, and `_getCumulativeRate()` at that time.

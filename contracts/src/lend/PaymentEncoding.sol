@@ -38,9 +38,8 @@ library PaymentEncoding {
         uint256 witnessSize
     ) internal pure returns (bytes memory) {
         bool hasSurplus = surplus.value >= MIN_OUTPUT_VALUE;
-        uint256 virtualSize = FIXED_BYTES + OUTPUT_PREFIX_BYTES + payee.script.length + Math.ceilDiv(witnessSize, 4);
-        if (hasSurplus) virtualSize += OUTPUT_PREFIX_BYTES + surplus.script.length;
-        uint256 cost = ANCHOR_VALUE + feeRate * virtualSize;
+        uint256 cost = computeTransferCost(payee.script, feeRate, witnessSize);
+        if (hasSurplus) cost += feeRate * (OUTPUT_PREFIX_BYTES + surplus.script.length);
         if (payee.value >= cost + MIN_OUTPUT_VALUE) {
             Output memory first = Output(payee.value - cost, payee.script);
             if (!hasSurplus) return encodeTransfer(input, first);
@@ -54,6 +53,11 @@ library PaymentEncoding {
     /// @dev A transaction with `output` and the anchor. Only an input below 786 satoshis cannot pay the whole anchor.
     function encodeTransfer(Input memory input, Output memory output) internal pure returns (bytes memory) {
         return _encodeTransaction(input, 1, _encodeOutput(output), Math.min(ANCHOR_VALUE, input.value - output.value));
+    }
+
+    /// @return The anchor plus the fee at `feeRate` of a transaction with one other output, which has `script`.
+    function computeTransferCost(bytes memory script, uint256 feeRate, uint256 witnessSize) internal pure returns (uint256) {
+        return ANCHOR_VALUE + feeRate * (FIXED_BYTES + OUTPUT_PREFIX_BYTES + script.length + Math.ceilDiv(witnessSize, 4));
     }
 
     /// @return The txid in display order.
