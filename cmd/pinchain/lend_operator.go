@@ -127,6 +127,9 @@ func (s *lendSession) upgradeContract(ctx context.Context, _ []string) (*types.R
 	if err := s.client.CheckUpgradable(ctx, ignoredOutputs...); err != nil {
 		return nil, err
 	}
+	if errors.Is(s.reader.CheckVersion4(ctx), lend.ErrContractOutdated) {
+		fmt.Fprintln(s.command.ErrOrStderr(), "Stop the custodian of the earlier release now, and never start it again: after the upgrade, the contract reads its payments as STOLEN.")
+	}
 	return s.client.UpgradeContract(ctx, accounts...)
 }
 

@@ -81,8 +81,9 @@ func TestUpgradeIgnoresOnlyTheNamedPayoutAndCanBeRepeated(t *testing.T) {
 	seized := f.seizeDeposit()
 	_, err := f.runCommand("upgrade --ignore-payout " + seized.Hash.String() + ":9")
 	require.ErrorIs(t, err, lend.ErrUnsettled)
-	f.requireOutput("upgrade --ignore-payout "+seized.String(), "Upgraded")
-	f.requireOutput("upgrade", "Upgraded")
+	const notice = "Stop the custodian of the earlier release"
+	require.Contains(t, f.requireOutput("upgrade --ignore-payout "+seized.String(), "Upgraded"), notice)
+	require.NotContains(t, f.requireOutput("upgrade", "Upgraded"), notice)
 	f.requireOutput("reissue-payout "+seized.String(), "PayoutReissued")
 }
 

@@ -21,7 +21,7 @@ var ErrUnsettled = errors.New("payouts from before the upgrade are not settled")
 
 // CheckUpgradable must directly precede UpgradeContract. It returns an error that wraps ErrUnsettled while a payout of a
 // contract below FixedPaymentVersion is not settled: later versions neither pay it, nor know the versions of its payment.
-// The payouts of ignoredOutputs do not count.
+// The payouts of ignoredOutputs do not count, except an unpaid migration: it cannot be reissued, so its successor would never exist.
 func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.OutPoint) error {
 	// getVersion cannot tell, because it reports the old version until the upgrade from version 1 is complete.
 	if _, err := c.NewVerifiedReader().GetTimelock(ctx); !IsVerifiedRevert(err, "") {
@@ -33,7 +33,8 @@ func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.Out
 		return err
 	}
 	return NewReader(c.NewVerifiedReader().node, deployment).CheckSettled(ctx, func(payout contracts.PayoutView) bool {
-		return !slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
+		isUnpaidMigration := DepositState(payout.Deposit.State) == DepositMigrated && PayoutStatus(payout.Status) <= PayoutPayable
+		return isUnpaidMigration || !slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
 	})
 }
 

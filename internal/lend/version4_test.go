@@ -25,6 +25,8 @@ func TestUpgradeOfVersion3KeepsLoansAndPayoutsAndMigratesToAQuorum(t *testing.T)
 	f.addKey()
 	earlierMigration := f.migrateDeposit(deposits, 1)
 	require.ErrorIs(t, f.operator.CheckUpgradable(ctx), lend.ErrUnsettled)
+	require.ErrorContains(t, f.operator.CheckUpgradable(ctx, deposits.getOutpoint(0), deposits.getOutpoint(1)),
+		deposits.getOutpoint(1).String()+": it is pending", "version 4 can never pay an earlier migration")
 	f.MineBlocks(lendtest.SpentWindow+1, earlierMigration.MsgTx, lend.BuildPayment(deposits.getOutpoint(0), wire.NewTxOut(coin-maxFee, payeeScript)))
 	require.NoError(t, f.operator.CheckUpgradable(ctx))
 	// This release follows the check, so no custodian of version 3 pays it.
