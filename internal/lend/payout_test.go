@@ -1,8 +1,11 @@
 package lend_test
 
 import (
+	"math/big"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -201,6 +204,47 @@ func TestPaymentNeverHasAnOutputBelowTheDustLimit(t *testing.T) {
 	f.requireSuccess(f.liquidateDeposit(deposits.getID(1)))
 	require.Equal(t, []int64{100_000 - 200*175 - lend.AnchorValue, lend.AnchorValue}, listValues(deposits.getID(1)))
 	require.Equal(t, deposits.TxOut[1].PkScript, f.getPayment(deposits.getID(1)).TxOut[0].PkScript)
+}
+
+// The values surround the cases of the contract's PaymentEncoding: a share that cannot pay the fee, and a surplus below the dust limit.
+func TestEveryPaymentPassesTheRelayPolicy(t *testing.T) {
+	const seed, caseCount = 1, 40
+	f, ctx, random := newFixture(t), t.Context(), rand.New(rand.NewPCG(seed, 0))
+	f.parameters.Risk.LoanToValueBps, f.parameters.Risk.LiquidationThresholdBps = 9500, 9500
+	budget, scripts := lend.NewAmount(1_000_000), lendtest.ListPayeeScripts()
+	f.requireSuccess(f.operator.MintTokens(ctx, f.thirdParty.Address(), budget))
+	signerKeys, outputCounts := []*btcec.PrivateKey{custodianKey}, make(map[int]int)
+	for index := range caseCount {
+		if index == caseCount/2 {
+			f.addKey()
+			signerKeys = lendtest.DeriveKeys(0).Signers[1:]
+		}
+		value, script := 10_000+random.Int64N(1<<random.IntN(20)), scripts[index%len(scripts)]
+		deposit := f.confirmPayment(value)
+		f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+		f.requireSuccess(f.operator.SetFeeRate(ctx, []uint16{1, 5, 40, 200}[random.IntN(4)]))
+		if debtBps := []int64{0, 2, 100, 5000, 9400}[random.IntN(5)]; debtBps == 0 {
+			f.requireSuccess(f.borrower.RequestRelease(ctx, deposit.getID(0), script))
+		} else {
+			risk := f.parameters.Risk
+			f.requireSuccess(f.operator.SetParameters(ctx, risk))
+			f.requireSuccess(f.borrower.Borrow(ctx, big.NewInt(value*500*debtBps/10_000))) // A satoshi is worth 500 base units.
+			risk.LoanToValueBps, risk.LiquidationThresholdBps = 1, 1
+			f.requireSuccess(f.operator.SetParameters(ctx, risk))
+			f.requireSuccess(f.thirdParty.Liquidate(ctx, deposit.getID(0), budget, script))
+		}
+		transaction, fee := f.getPayment(deposit.getID(0)), value
+		require.NoError(t, f.scheme.SignSpend(transaction, f.borrower.Address(), uint64(value), signerKeys...))
+		require.NoError(t, lendtest.VerifyInput(transaction, 0, deposit.TxOut[0]), "case %d", index)
+		for _, output := range transaction.TxOut {
+			fee -= output.Value
+		}
+		payment := btcutil.NewTx(transaction)
+		require.NoError(t, mempool.CheckTransactionStandard(payment, 1, time.Time{}, mempool.DefaultMinRelayTxFee, 3), "case %d", index)
+		require.GreaterOrEqual(t, fee, mempool.GetTxVirtualSize(payment), "case %d", index)
+		outputCounts[len(transaction.TxOut)]++
+	}
+	require.Len(t, outputCounts, 2, "expected payments with and without a surplus")
 }
 
 func TestPayoutIsUnpayableUntilItsOutputReturns(t *testing.T) {
