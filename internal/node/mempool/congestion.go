@@ -92,6 +92,13 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
+// IsCongested reports whether a recent block was full.
+func (p *Pool) IsCongested() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.congestion.hasFullBlock()
+}
+
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime

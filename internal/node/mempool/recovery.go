@@ -13,13 +13,15 @@ const (
 	maxQueuedRecoveries = 4096
 )
 
-var errRecoveryQueueFull = fmt.Errorf("%w: the transactions that go first need over %s for validation; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxRecoveryDelay)
+var errRecoveryQueueFull = fmt.Errorf("%w: too many transactions wait for validation, and this client exceeds its share of them; retry later", ErrOverloaded)
 
-// RecoveryQueue applies the admission rule to the submissions that wait for sender recovery. Their tips are not yet known to be
-// funded, so it refuses no client within its equal share. It is safe for concurrent use.
+// RecoveryQueue bounds the submissions that wait for sender recovery by their number. While blocks are full it also bounds the
+// delay that those with at least a submission's tip cause. Tips are not yet known to be funded, so it refuses no client within
+// its equal share. It is safe for concurrent use.
 type RecoveryQueue struct {
-	decode  func(raw []byte) (*execution.Transaction, error)
-	getTime func() time.Time
+	decode      func(raw []byte) (*execution.Transaction, error)
+	getTime     func() time.Time
+	isCongested func() bool
 
 	mutex         sync.Mutex
 	count         int
@@ -38,8 +40,9 @@ type recovery struct {
 }
 
 // NewRecoveryQueue returns a queue in front of decode, which blocks while all of its workers are busy.
-func NewRecoveryQueue(getTime func() time.Time, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
-	return &RecoveryQueue{getTime: getTime, decode: decode, countByTip: make(map[int64]int)}
+// isCongested is Pool.IsCongested.
+func NewRecoveryQueue(getTime func() time.Time, isCongested func() bool, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
+	return &RecoveryQueue{getTime: getTime, isCongested: isCongested, decode: decode, countByTip: make(map[int64]int)}
 }
 
 // DecodeSubmitted implements Environment.DecodeSubmitted.
@@ -54,15 +57,20 @@ func (q *RecoveryQueue) DecodeSubmitted(client Client, raw []byte, tip int64) (*
 
 // enterQueue admits a burst that finds the queue empty, whatever its delay.
 func (q *RecoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
+	isCongested := q.isCongested()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.getTime()
 	if q.count == 0 {
 		q.progressAt, q.busySince = now, now
 	}
-	isFull := q.count >= maxQueuedRecoveries || (now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(queued.tip))
+	isFull, capacity := q.count >= maxQueuedRecoveries, maxQueuedRecoveries
+	if isCongested {
+		isFull = isFull || now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(queued.tip)
+		capacity = min(int(maxRecoveryDelay/max(q.serviceTime, 1)), capacity)
+	}
 	q.addCount(queued, 1)
-	if isFull && !q.countByClient.isWithinShare(queued.client, min(int(maxRecoveryDelay/max(q.serviceTime, 1)), maxQueuedRecoveries)) {
+	if isFull && !q.countByClient.isWithinShare(queued.client, capacity) {
 		q.addCount(queued, -1)
 		return false
 	}

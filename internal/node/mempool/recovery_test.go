@@ -16,7 +16,7 @@ import (
 func TestSlowRecoveryRefusesAllButHigherTips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := time.Tick(time.Millisecond)
-		queue := NewRecoveryQueue(time.Now, func([]byte) (*execution.Transaction, error) {
+		queue := NewRecoveryQueue(time.Now, func() bool { return true }, func([]byte) (*execution.Transaction, error) {
 			<-results
 			return new(execution.Transaction), nil
 		})
@@ -43,7 +43,7 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 			var walletRefusalCount, floodRefusalCount atomic.Int64
 			synctest.Test(t, func(*testing.T) {
 				results := time.Tick(time.Millisecond)
-				queue := NewRecoveryQueue(time.Now, func([]byte) (*execution.Transaction, error) {
+				queue := NewRecoveryQueue(time.Now, func() bool { return true }, func([]byte) (*execution.Transaction, error) {
 					<-results
 					return new(execution.Transaction), nil
 				})
@@ -68,4 +68,34 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 			require.Zero(t, walletRefusalCount.Load())
 		})
 	}
+}
+
+func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := make(chan struct{})
+		queue := NewRecoveryQueue(time.Now, func() bool { return false }, func([]byte) (*execution.Transaction, error) {
+			<-results
+			return new(execution.Transaction), nil
+		})
+		var clients sync.WaitGroup
+		var refusalCount atomic.Int64
+		submitTransactions := func(count int) {
+			for range count {
+				clients.Go(func() {
+					if _, err := queue.DecodeSubmitted(Client{}, nil, 1); err != nil {
+						refusalCount.Add(1)
+					}
+				})
+			}
+			synctest.Wait()
+		}
+		submitTransactions(maxQueuedRecoveries / 2)
+		time.Sleep(time.Minute) // The machine stalls.
+		results <- struct{}{}
+		synctest.Wait()
+		submitTransactions(maxQueuedRecoveries/2 + 2)
+		close(results)
+		clients.Wait()
+		require.EqualValues(t, 1, refusalCount.Load())
+	})
 }

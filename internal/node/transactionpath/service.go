@@ -47,7 +47,7 @@ type Service struct {
 func NewService(config mempool.Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Service {
 	s := &Service{tickRequests: make(chan struct{}, 1), peerCores: newCoreLimit()}
 	clientCores := newCoreLimit()
-	recoveries := mempool.NewRecoveryQueue(config.Now, func(raw []byte) (decoded *execution.Transaction, err error) {
+	recoveries := mempool.NewRecoveryQueue(config.Now, func() bool { return s.IsCongested() }, func(raw []byte) (decoded *execution.Transaction, err error) {
 		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
 		return decoded, err
 	})

@@ -75,7 +75,7 @@ func NewReceiver(config mempool.Config, environment mempool.Environment, pool *m
 	return r
 }
 
-// EnterEpoch drops the queued transactions.
+// EnterEpoch drops the queued transactions. It must not overlap with ReceiveBatch, whose peer belongs to one epoch.
 func (r *Receiver) EnterEpoch(network *protocol.Network) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
