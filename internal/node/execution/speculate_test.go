@@ -13,14 +13,26 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
+// waitOnlyViews is a viewsFunc that only executions call. A prefetch gets no view from it.
+type waitOnlyViews viewsFunc
+
+func (f waitOnlyViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	return f(ctx, pinHash)
+}
+
+func (waitOnlyViews) GetView(chainhash.Hash) (bitcoin.View, error) {
+	return nil, errkind.ErrUnavailable
+}
+
 func TestSpeculationRunsOnSpeculativeAndQueuedParentsAndIsReused(t *testing.T) {
 	h := newHarness(t)
 	executions := make(chan struct{}, 16)
-	replica := newReplica(t, viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	replica := newReplica(t, waitOnlyViews(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		executions <- struct{}{}
 		return h.External.GetView(pinHash)
 	}))
@@ -54,7 +66,7 @@ func TestFinalizationCancelsBlockedCompetitors(t *testing.T) {
 	h := newHarness(t)
 	unavailablePin := h.External.MineBlock(h.External.Genesis)
 	started, canceled := make(chan struct{}, 16), make(chan struct{}, 16)
-	replica := newReplica(t, viewsFunc(func(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	replica := newReplica(t, waitOnlyViews(func(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 		if pinHash != unavailablePin.Ref.Hash {
 			return h.External.GetView(pinHash)
 		}
