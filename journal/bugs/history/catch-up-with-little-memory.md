@@ -42,6 +42,8 @@ A replay looks up each uncached unspent output twice. No format or protocol chan
 **Still open.** Work is metered as if the index were in memory, and a metered cost cannot depend on one node's memory. If even the merged index is much larger than the page cache, single queries wait for
 the disk, one for each core, and a node can still fall behind. That needs a timed test on a real disk, so it has none. The pin delay of 42 s at the serving validators was not reproduced: here it reached 9 s. Causes 1 and 2 apply to them too.
 
+Single queries [now overlap their reads](../../decisions/index-larger-than-memory.md).
+
 **Tests.** `TestRelaxedCollectorYieldsToTheReservedPageCache`, `TestCatchUpTradesSpaceForWritesOnlyWhileTheTablesFitInMemory` and `TestCacheServesAReplayWhosePinsAreInTheBase`.
 `TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned` runs the scenario small, but without a memory limit, so it also passes without the fix.
 
