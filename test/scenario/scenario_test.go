@@ -96,7 +96,7 @@ func TestScenarioIndexLargerThanMemoryAnswersThroughExtremeBlocksAndAReorg(t *te
 	runScenario(t, "bitcoin-scale", 4, "dataset={unspent_outputs=1_000_000}", "node.cache.index_mib=1", "load.queries.per_transaction=21",
 		"warm_up=1s", "duration=12s", `external.block_interval="1s"`, `regions=[]`, "link=[]", "groups={}",
 		`required_checks=["agreement", "no_loss", "reorg_visible", "query_answers", "contract_outcomes", "convergence"]`,
-		`fault=[{kind="gap", at="1s", duration="2s", blocks=8}, {kind="reorg", at="7s", depth=8, min={removed_transaction_count=20_000, reorg_event_count=1}}]`,
+		`fault=[{kind="gap", at="1s", duration="2s", blocks=12}, {kind="reorg", at="7s", depth=12, min={removed_transaction_count=20_000, reorg_event_count=1}}]`,
 		`window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`)
 }
 
