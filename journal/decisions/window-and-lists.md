@@ -62,3 +62,5 @@ A lying leader cannot reach that lag, because the latest acknowledgement is a du
 
 `pinchain calibrate` executes real blocks on a temporary chain, so it follows any later change of the interpreter or the prices. It reports 80% of the slowest of seven workloads; that share is a judgment, not a measurement.
 Its state is small and its logs compress well, so it overstates a machine whose state does not fit in memory. The alert covers that case, because it compares the real execution time with the metered work.
+
+Its only runs so far were on 4 cores of a host with a load average above 100, so no figure is recorded. The default rates have not been compared with its result on an idle machine.
