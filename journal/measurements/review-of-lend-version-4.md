@@ -24,6 +24,7 @@ and two devnets with the simulator. This is no audit by a security firm. It ran 
 | An operation that was scheduled under a shorter delay keeps it. | From the code. | `lend operations` lists it. |
 | A user's own large releases can use up the signers' daily limit, and many small ones the custodian's daily fees. | From the code. | Both limits exist to bound a loss, and both have alerts. |
 | A release of about 1,000 satoshis from a quorum can pay less than 1 satoshi for each virtual byte. | 214 satoshis for up to 225 virtual bytes, by calculation. | A child pays the rest. |
+| The liquidator skips small deposits, and one such deposit delays a write-off. Of two answering sources, one can lower a feed's price. | From the code; these two services were read, not run. | The manual names both, with their remedies. |
 
 **A missed relay with an empty fee wallet** needs no change. It takes a peer that accepts the payment while it is cut off, and that lacks `forcerelay`, which the manual requires.
 No coin is at risk, the custodian reports the low wallet and the overdue payout, and a child from a later coin or from anyone else ends the wait. This was not reproduced: every simulator node mines.
