@@ -42,3 +42,16 @@ A resignation moves the work to a machine that has caught up, and is simpler.
 
 The last row is inherent in a rule that reads only executed blocks. The window admits three of the costliest transactions before any counted block, two more are the evidence, and three more are ordered meanwhile.
 Counting from the forward instead of the relay would save one of the eight, and would blame a leader whose queue of forwarded transactions is long.
+
+Of the first 100 random seeds, 30 violated a property with the old pool. With the whole new path, 12 of 96 do; four seeds with 150 validators were not run. [The manual](../../docs/simulation.md#the-five-properties) lists them.
+With 49 costly liars of 150, eight lying leaders in a row took 1.1 to 1.5 s each, and two honest successors were still replaced. A serial rate of 90 instead of 75 million a second made that 1.6 to 2.3 s each, so the default stayed.
+
+## Real processes
+
+Each scenario ran once on 5 cores of a VM whose host took up to 30% of the CPU time, with all validators on those cores. None broke a promise, and none met all of its bounds.
+
+| Scenario | Result |
+|---|---|
+| `failover.toml`, 7 validators, 200 tx/s | No transaction failed, and 29 of 32 windows met their bounds. The p99 was 6.0 s under `junk_payloads` and `leading_junk`, and 7.9 s under `costly_payloads`, against 4 s. |
+| `lying-leaders.toml`, 7 validators, 500 tx/s, before the last changes of the pool | 6 of 9 windows met their bounds. The p99 was 11.7 s under `costly_payloads`, and 25 transactions failed after it. |
+| `hostile.toml`, 4 validators, which need 4 cores each | Hostile wallets replaced no leader, but gave a p99 of 2.1 to 2.9 s, against 1.5 s. Transactions failed under the costly leader. |
