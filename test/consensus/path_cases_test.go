@@ -238,7 +238,7 @@ func listPathCases() map[string]pathCase {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
 		}), knownFailure: "property 3: .* cause resigned", extraSeedCount: 1},
 		"6 stale acknowledgements": {
-			scenario: newMission(6*second, nil, newLiars(6*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
+			scenario: newMission(10*second, nil, newLiars(10*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
 		},
 		"7 the best placed region lies": {
 			scenario: editScenario(newMission(24*second, nil, fault{To: 24 * second, Indexes: regionB, PayloadLies: simulation.Censorship}), func(c *scenario) {
