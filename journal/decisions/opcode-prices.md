@@ -31,10 +31,10 @@ The mission's 3,600 opcodes really take about a quarter of that, but no determin
 
 A single query now costs more, and an item of a batch less, because only a batch overlaps its cache misses.
 
-| Mix | Total; serial; byte work | Admitted each second, at 320, 90 and 24.6 million | Before |
+| Mix | Total; serial; byte work | Admitted each second, at 320, 75 and 24.6 million | Before |
 |---|---|---|---|
 | Mission | 25,840; 4,630; 1,490 | 12,400 | 9,100 |
-| Light | 13,800; 4,300; 770 | 20,900 | 15,400 |
+| Light | 13,800; 4,300; 770 | 17,400 | 15,400 |
 | Plain | 27,700; 6,300; 380 | 11,500 | 7,500 |
 
 ## The costliest work
@@ -66,7 +66,7 @@ At 16,000 a second the mix itself would therefore need 2.8 s, at perfect prices.
 | 320,000, the default | 12,400 | 2.9 s |
 | 414,000 | 16,000 | 3.8 s, as before |
 
-Operators with faster machines can raise the rate.
+Operators with faster machines can raise the rate. The serial rate limits the mission mix to 16,200, and the light mix to 17,400.
 
 The largest remaining step is to make hints part of the payload, and to price a transaction by whether its hint is right. That would save about 3,700 of the 25,840. Next come the output index, and a baseline tier that mispredicts less.
 
