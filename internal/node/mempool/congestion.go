@@ -3,6 +3,7 @@ package mempool
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ const (
 )
 
 var (
-	errCongested       = fmt.Errorf("%w: transactions with at least this tip have waited for %s behind full blocks; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueAge)
+	errCongested       = fmt.Errorf("%w: transactions that go first have waited for %s behind full blocks; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueAge)
 	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for over %s behind full blocks; retry later", ErrOverloaded, maxQueueAge/2)
 )
 
@@ -51,7 +52,7 @@ type congestion struct {
 	levels []payment
 	// oldestAge is the highest age of a submission.
 	oldestAge time.Duration
-	// refusedTips has the highest tip of a submission of maxQueueAge, by its sender's round in the turn list.
+	// refusedTips has the highest refused tip for each round of the turn list that has a submission of maxQueueAge.
 	refusedTips map[int]int64
 	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
 	isHeavy map[common.Address]bool
@@ -107,19 +108,28 @@ func (p *Pool) updateRefusals() {
 		return
 	}
 	c.refusedTips, c.isHeavy, c.isRepetition = make(map[int]int64), make(map[common.Address]bool), make(map[request]bool)
+	var delayedTip int64
 	for _, a := range p.table.accounts {
 		if a.hasSubmission() {
-			p.ageSubmissions(a, elapsed)
+			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
+		}
+	}
+	// If higher tips wait too, they exceed what the tip list takes. The suggested tip then keeps rising just above them, and
+	// would admit an unlimited backlog, so only a large step is admitted.
+	for round, tip := range c.refusedTips {
+		if delayedTip > tip {
+			c.refusedTips[round] = 2 * min(delayedTip, math.MaxInt64/2)
 		}
 	}
 }
 
 // ageSubmissions counts elapsed only if a third of the recent work paid at least a submission's tip.
-// Other full blocks end the leader's term, so they show no overload.
-func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
+// Other full blocks end the leader's term, so they show no overload. It returns the highest tip of a submission
+// that has waited for half a window, or 0.
+func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int64) {
 	c, chain := &p.congestion, a.startChain(p.findUnorderedNonce(a), p.head.Load())
 	if chain.entry == nil {
-		return
+		return 0
 	}
 	tip, cost := chain.tip, p.estimateCost(chain.entry)
 	waitingCost := p.estimateWaitingCost(&chain, cost)
@@ -128,6 +138,9 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
 		if e := chain.entry; e.submission != nil {
 			if chain.tip <= outbiddingTip {
 				e.age += elapsed
+			}
+			if e.age >= p.capacity.Window/2 {
+				delayedTip = max(delayedTip, chain.tip)
 			}
 			if e.age > oldestAge {
 				oldestAge, tip = e.age, chain.tip
@@ -142,6 +155,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) {
 	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxQueueAge/2 {
 		c.isHeavy[a.address] = isHeavy
 	}
+	return delayedTip
 }
 
 // checkCongestion refuses a transaction that would follow an old submission in both lists. It needs no sender, so an

@@ -213,3 +213,38 @@ func TestFloodingPeersExcludeNeitherAnotherPeerNorClients(t *testing.T) {
 	require.True(t, node.isPooled(honest[0]) && node.isPooled(honest[4]))
 	require.LessOrEqual(t, node.path.GetStatus().PeerTransactionCount*largeWeight, 4*maxLocalWeight)
 }
+
+func TestFollowersOfTheSuggestedTipCannotGrowTheBacklog(t *testing.T) {
+	const cost, step = time.Millisecond, 1_000_000
+	node := newModelNode(t, 0)
+	var executedCount int
+	for range 200 {
+		tip := int64(step)
+		if competing := node.path.GetCompetingTip(); competing != nil {
+			tip += competing.Int64()
+		}
+		for _, raw := range node.newTransactions(200, newSender, tip, cost) {
+			if _, err := node.path.Submit(mempool.Client{}, raw); err != nil {
+				require.ErrorIs(t, err, mempool.ErrOverloaded)
+			}
+		}
+		node.submitTransaction(node.newTransaction(newSender, 1000*step, cost))
+		executedCount += len(node.commitProposal().Transactions())
+		require.Less(t, node.path.GetStatus().SubmissionCount, int(5*time.Second/cost))
+	}
+	require.Greater(t, executedCount, int(200*blockInterval/cost)*97/100)
+}
+
+func TestHigherTipThatTheTipListServesIsNeverRefused(t *testing.T) {
+	const cost = time.Millisecond
+	node := newModelNode(t, 0)
+	for range 100 {
+		for _, raw := range node.newTransactions(200, newSender, 5, cost) {
+			_, _ = node.path.Submit(mempool.Client{}, raw)
+		}
+		for _, raw := range node.newTransactions(40, newSender, 6, cost) {
+			node.submitTransaction(raw)
+		}
+		node.commitProposal()
+	}
+}
