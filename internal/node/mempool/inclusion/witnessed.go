@@ -167,7 +167,7 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 	}
 	for index, executed := range block.Transactions() {
 		if sender := w.byAddress[block.Senders[index]]; sender != nil {
-			if position, isFound := sender.findNonce(executed.Nonce()); isFound && sender.transactions[position].Hash() != executed.Hash() {
+			if position, isFound := sender.findNonce(executed.Nonce()); isFound && sender.transactions[position].Hash() != block.Receipts[index].TxHash {
 				conflicting := sender.transactions[position]
 				penalty := (1 + conflictPenalty) * mempool.ComputeWeight(conflicting.Raw)
 				conflicting.budget.ReserveN(now, min(penalty, int(conflicting.budget.TokensAt(now))))
