@@ -10,11 +10,11 @@ Rules version 4 records in each block whether it is full, so the pool could be r
 `mempool` holds the transactions and admits them. `forwarding`, `proposal` and `inclusion` are its subpackages, and `transactionpath` wires them for the node and the simulation.
 One order, `mempool.Schedule`, serves proposals, the forwarding of a backlog and the late path. It is two heaps over the senders, built for each use, and replaces two B-trees and a rank that a sweep updated every 50 ms.
 
-The code did not get shorter: about 4,800 lines in the five packages, against 4,700 with the meter of execution lag. What it lost is every estimate of this machine's speed, and the excuses that were built on those.
+The code did not get shorter: about 4,800 lines in the five packages, against 4,700 with the meter of execution lag. It has 57 named constants, against 108, and the goal was 50. What it lost is every estimate of this machine's speed, and the excuses that were built on those.
 
 ## What each change gained
 
-The figures are from seed 1 of the named simulated cases, with 10 validators. The witnesses' rule was repaired at the same time, so neighboring rows are not a controlled comparison.
+The figures are from seed 1 of the named simulated cases, with 10 validators, at the time of each step. The overload on slow machines is at the edge of its bounds, and failed again after later changes. The witnesses' rule was repaired at the same time, so neighboring rows are not a controlled comparison.
 
 | Step | Case | Before | After |
 |---|---|---|---|
@@ -44,6 +44,28 @@ The sixth row corrects the model and not the node. The model had charged the who
 
 1. Refusing a repeated request by its address, fees, function and nonce. It can refuse another sender behind the same address whose request is equal in all four, until the next block.
 2. The limit on forwarding, which the design had hoped to drop. Without it a new leader validates seconds of backlog at once, and its execution falls behind.
+3. A higher bar for tips when higher tips wait too. The suggestion rises by a step about once a second, so clients that followed it always outbid the old submissions and were never refused.
+   Only a real run showed this, because the simulated overloads have fixed tips.
+
+The limit of 250 ms on the queue for sender recovery was the last refusal by a stopwatch. It refused transactions far below the capacity on a starved host, and now applies only while blocks are full.
+
+## Real processes
+
+All runs had 4 validators and the generator on 5 cores of a shared 32-core VM, whose host took the share of CPU time shown as *steal*. One core generates about 1,600 tx/s, which cannot overload the default rates.
+So most runs used a build with the rates divided by 20. That tests the rules, and not the CPU cost of an overload.
+
+| Run | Steal | Result |
+|---|---|---|
+| `overload`, `--cores 1`, 6,000 tx/s; again at 4,000 | 17 to 33%; 1 to 18% | Both failed, with the generator 46 s and 26 s late. 3 and 0 changes of leader. |
+| `overload` at 1,500 tx/s, with validators at half of one core | 18 to 33% | Passed: 625 tx/s, 4 changes of leader in the overload, mostly timeouts, and a recovery in over 10 s |
+| The same with the earlier pool | 1 to 20% | Passed: 796 tx/s, 4 changes, and a recovery in 6 s. The steal differs too much for a comparison. |
+| Rates / 20: `overload` at 1,200 tx/s, before the third exception | 1 to 18% | Failed: costly transactions with outdated tips filled blocks for over 10 s after the load, and 33 more were refused |
+| The same after it | 9 to 31% | Passed: no change of leader, a p99 of 344 ms for the highest tips, and of 310 ms for all from 2 s after the load. Costly calls were refused more often than cheap ones. |
+| Rates / 20: `crash` at 7% of its load | about 20% | Failed. The users alone filled 80% of the budget, and tests ran on the same cores. |
+| Rates / 20: `crash` at 3% of its load and 40% of its duration, without slow machines | about 22% | Failed. Users' p99 beside the bots was 780 ms, but 47 s or worse after the leader's pause. Two honest leaders later lost their terms with the cause `transaction`, which we could not explain. |
+| The same again | about 1% | No honest leader replaced. Users' p99: 369 ms beside the bots, 1,085 ms at the leader's pause and 481 ms after it; 221 ms for the hot key. It failed its bound on the offered overload, which was only 100% of the peak. |
+
+The two shortened `crash` runs predate the third exception.
 
 ## What still fails
 
