@@ -77,6 +77,7 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 	}
 	head.isRestricted = p.restriction.isRestricted(latest.Height())
 	p.head.Store(head)
+	p.table.markBlockedRelaysStale(head, p.config.Now())
 	p.payloads.setExecutedHeight(head.Height())
 	p.discardEvictionRanks()
 	p.updateRefusals()

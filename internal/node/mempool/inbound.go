@@ -39,18 +39,21 @@ func (p *Pool) RenewPooled(encodings [][]byte, isRelayed bool) (missing []int) {
 		if isRelayed && !now.Before(e.lateUntil) { // The witness may have seen a transfer that funds the sender.
 			p.table.stale = append(p.table.stale, e.account)
 		}
-		e.renew(isRelayed, now)
+		p.table.renewEntry(e, isRelayed, now)
 	}
 	return missing
 }
 
-func (e *Entry) renew(isRelayed bool, now time.Time) {
+func (t *table) renewEntry(e *Entry, isRelayed bool, now time.Time) {
 	until := now.Add(peerLifetime)
 	if e.expiresAt.Before(until) {
 		e.expiresAt = until
 	}
 	if isRelayed {
 		e.lateUntil = until
+		if !e.account.isRelayed {
+			e.account.isRelayed, t.relayed = true, append(t.relayed, e.account)
+		}
 	}
 }
 
@@ -114,5 +117,5 @@ func (p *Pool) admitFromPeer(received Received, sender SenderState, now time.Tim
 		e = received.Entry
 		p.table.addEntry(e, sender, p.peers[received.From], now)
 	}
-	e.renew(received.IsRelayed, now)
+	p.table.renewEntry(e, received.IsRelayed, now)
 }

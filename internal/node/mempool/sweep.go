@@ -67,6 +67,21 @@ func (p *Pool) sweepAccounts(now time.Time) {
 	}
 }
 
+// markBlockedRelaysStale follows each change of the head. Witnesses time a late entry from the block that makes it valid, and
+// RetryInterval exceeds their deadline, so an account that blocks such an entry cannot wait for the next sweep.
+func (t *table) markBlockedRelaysStale(head *chainHead, now time.Time) {
+	isLate := func(e *Entry) bool { return now.Before(e.lateUntil) }
+	t.relayed = slices.DeleteFunc(t.relayed, func(a *account) bool {
+		a.isRelayed = slices.ContainsFunc(a.entries, isLate)
+		return !a.isRelayed
+	})
+	for _, a := range t.relayed {
+		if slices.ContainsFunc(a.entries[a.findNonce(a.findBlockedNonce(head)):], isLate) {
+			t.stale = append(t.stale, a)
+		}
+	}
+}
+
 // findBlockedNonce returns the first nonce of a that is missing, underpriced or not affordable.
 func (a *account) findBlockedNonce(head *chainHead) uint64 {
 	nonce := a.Nonce

@@ -60,6 +60,8 @@ type account struct {
 	advancedAt time.Time
 	// index is the account's index in table.accounts.
 	index int
+	// isRelayed means that the account is in table.relayed.
+	isRelayed bool
 }
 
 // findNonce returns the index of the first entry with at least nonce.
@@ -91,6 +93,8 @@ type table struct {
 	wasExecuted [2]map[uint64]bool
 	// stale has the accounts whose state the next tick reads again.
 	stale []*account
+	// relayed has each account with a late entry, and until the next block those that no longer have one.
+	relayed []*account
 }
 
 func newTable() *table {

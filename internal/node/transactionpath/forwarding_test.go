@@ -2,10 +2,13 @@ package transactionpath
 
 import (
 	"maps"
+	"math/big"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
@@ -229,4 +232,21 @@ func TestEntryNodeKeepsItsBacklogOnlyWhileBlocksAreFull(t *testing.T) {
 		node.commitTransactions()
 	}
 	require.Len(t, node.listForwarded()[2], 701)
+}
+
+// A witness may have executed the funding transfer before the leader. Its inclusion deadline is shorter than retryInterval.
+func TestLeaderProposesARelayInTheBlockAfterItsFundsArrive(t *testing.T) {
+	node := newTestNode(t)
+	exceedBalance := func(data *types.DynamicFeeTx) {
+		data.Value = new(big.Int).Mul(big.NewInt(1_100_000), big.NewInt(params.Ether))
+	}
+	relayed, forwarded := node.signTransfer(0, 0, exceedBalance), node.signTransfer(1, 0, exceedBalance)
+	node.queueTransactions(mempool.KindRelayed, 1, relayed)
+	node.forwardTransactions(1, forwarded)
+	require.False(t, node.isPooled(forwarded))
+	require.Empty(t, node.selectTransactions(node.GetHeadPayload()))
+
+	funding := node.signTransfer(2, 0, spendMostFunds, func(data *types.DynamicFeeTx) { data.To = &node.Accounts[0].Address })
+	node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil, funding).Seal())
+	require.Equal(t, [][]byte{relayed}, node.selectTransactions(node.GetHeadPayload()))
 }
