@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	// missionPayloadScale makes a modeled transaction as large as one of the mission mix, which has 713 bytes.
-	missionPayloadScale = 13
+	// MissionPayloadScale makes a modeled transaction as large as one of the mission mix, which has 713 bytes.
+	MissionPayloadScale = 13
 	// warmUpTime lets the validators find their regions, and a remote first leader resign.
 	warmUpTime = 5 * time.Second
 	// answerTimeout exceeds the lifetime of a submission, and counts from the end of the load.
@@ -33,11 +34,12 @@ type Scenario struct {
 	Machines []Machine
 	// HasRegions selects GetRegionDelay. Otherwise each link takes 0.5 ms.
 	HasRegions bool
-	// BlockInterval, TermDuration, RulesVersion, TransactionScale and NewPath have the defaults of a node and of Config.
+	// BlockInterval, TermDuration, RulesVersion, TransactionScale, NewPath and ExecuteEntries have the defaults of a node and of Config.
 	BlockInterval, TermDuration time.Duration
 	RulesVersion                uint32
 	TransactionScale            int
 	NewPath                     transactionpath.Constructor
+	ExecuteEntries              func(*mempooltest.BlockBuilder)
 	Duration                    time.Duration
 	Streams                     []Stream
 	// At most f validators may be in Faults at a time.
@@ -127,8 +129,9 @@ func (c Scenario) Run() (Result, error) {
 func (c Scenario) buildConfig() Config {
 	scale := max(c.TransactionScale, 1)
 	config := Config{
-		Seed: c.Seed, ValidatorCount: len(c.Machines), Machines: c.Machines, RulesVersion: c.RulesVersion, NewPath: c.NewPath, Trace: c.Trace,
-		Settings: leadership.DefaultSettings(), MaxDirectBytes: 3 << 20, TransactionScale: scale, PayloadScale: missionPayloadScale * scale,
+		Seed: c.Seed, ValidatorCount: len(c.Machines), Machines: c.Machines, RulesVersion: c.RulesVersion, Trace: c.Trace,
+		NewPath: c.NewPath, ExecuteEntries: c.ExecuteEntries,
+		Settings: leadership.DefaultSettings(), MaxDirectBytes: 3 << 20, TransactionScale: scale, PayloadScale: MissionPayloadScale * scale,
 		GetDelay: func(_, _ quorum.ValidatorIndex) time.Duration { return 500 * time.Microsecond }, SyncTime: 5 * time.Millisecond,
 	}
 	config.BlockInterval, config.TermDuration = cmp.Or(c.BlockInterval, config.BlockInterval), cmp.Or(c.TermDuration, config.TermDuration)

@@ -53,6 +53,8 @@ type Config struct {
 	RulesVersion uint32
 	// NewPath selects the design of the transaction path. Nil selects NewNodePath.
 	NewPath transactionpath.Constructor
+	// ExecuteEntries is that of mempooltest.Ledger, for a design that changes what a block executes.
+	ExecuteEntries func(*mempooltest.BlockBuilder)
 
 	// Trace, if not nil, receives a line for each effect and fault.
 	Trace io.Writer
@@ -109,7 +111,7 @@ func New(config Config) *Simulation {
 	s.epoch = s.addEpoch(network.CopyGenesisEpoch(), keys[:config.ValidatorCount])
 	s.payloads = newPayloadRegistry(s.network)
 	s.ledger, s.workload.nonces = mempooltest.NewLedger(s.network), make(map[uint64]uint64)
-	s.ledger.HasFeeMarket = config.Machines != nil
+	s.ledger.HasFeeMarket, s.ledger.ExecuteEntries = config.Machines != nil, config.ExecuteEntries
 	s.ledger.Rules, s.violation = protocol.GetRules(network.GetRulesVersion())
 	for _, key := range keys {
 		s.addHost(key)

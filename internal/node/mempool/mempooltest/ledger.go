@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -59,6 +58,9 @@ type Ledger struct {
 	// Rules decide the budget, and with HasFeeMarket also the base fee. Both may change until the first block is derived.
 	Rules        *protocol.Rules
 	HasFeeMarket bool
+	// ExecuteEntries, unless nil, replaces the rule that a block executes the two lists of its payload. It is called once
+	// for each payload, after its call for the parent.
+	ExecuteEntries func(*BlockBuilder)
 
 	network      *protocol.Network
 	signer       types.Signer
@@ -151,37 +153,16 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 	if l.HasFeeMarket {
 		block.baseFee = execution.ComputeNextBaseFee(capacity, parent.ExtractHeader()).Int64()
 	}
-	meter, cursor := capacity.BeginBlock(parent.GetBalance(), payload.Timestamp, payload.AcknowledgedHeight), payload.NewEntryCursor()
-	var included []*types.Transaction
-	for range payload.Transactions {
-		index, list := cursor.TakeEntry(meter)
-		raw := payload.Transactions[index]
-		transaction := l.transactions[string(raw)]
-		skipped := execution.SkippedTransaction{Reason: execution.CheckRoom(meter), IsDeferred: true, ByteCount: len(raw)}
-		if skipped.Reason == nil {
-			if skipped.IsDeferred, skipped.Reason = l.checkTransaction(block, transaction); skipped.Reason != nil {
-				block.load = block.load.Add(meter.AddSkipped(protocol.Entry{ByteCount: len(raw)}))
-				if transaction != nil {
-					skipped.Sender, skipped.Nonce, skipped.Cost = transaction.Sender, transaction.Nonce(), transaction.Cost()
-				}
-			}
-		}
-		if skipped.Reason != nil {
-			skipped.Hash = crypto.Keccak256Hash(raw)
-			block.Skipped = append(block.Skipped, skipped)
-			continue
-		}
-		work, timePercent := l.specs[transaction].Work, cmp.Or(l.specs[transaction].TimePercent, 100)
-		block.load = block.load.Add(protocol.Work{Total: work.Total * timePercent / 100, Serial: work.Serial * timePercent / 100})
-		entry := protocol.Entry{Work: protocol.TransactionWork{Work: work}, GasUsed: min(uint64(work.Total), transaction.Gas()), ByteCount: len(raw)}
-		block.EntryIndexes, block.Charges = append(block.EntryIndexes, index), append(block.Charges, meter.AddPaid(list, entry))
-		included, block.nonces[transaction.Sender] = append(included, transaction.Transaction), transaction.Nonce()+1
-		block.Senders, block.Works = append(block.Senders, transaction.Sender), append(block.Works, entry.Work)
-		block.Receipts, block.gasUsed = append(block.Receipts, &types.Receipt{TxHash: transaction.Hash(), GasUsed: entry.GasUsed}), block.gasUsed+entry.GasUsed
+	meter := capacity.BeginBlock(parent.GetBalance(), payload.Timestamp, payload.AcknowledgedHeight)
+	builder := &BlockBuilder{Payload: payload, Meter: meter, BaseFee: block.baseFee, ledger: l, block: block}
+	if l.ExecuteEntries != nil {
+		l.ExecuteEntries(builder)
+	} else {
+		builder.executeLists()
 	}
 	balance := meter.BuildBalance()
 	block.Window, block.TipLead = balance.Window, balance.TipLead
-	l.sealBlock(block, payload, meter.BuildReport(), included)
+	l.sealBlock(block, payload, meter.BuildReport(), builder.included)
 	return block
 }
 

@@ -1,0 +1,288 @@
+package lanes
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
+)
+
+const (
+	// reservedBytes of a lane's credit are for the transactions whose home it is.
+	reservedBytes = 224 << 10
+	// queueTimeout refuses a submission that no lane has taken. homeTimeout ends the wait for a home to order one.
+	queueTimeout, homeTimeout = time.Second, 500 * time.Millisecond
+	// submissionLifetime is that of the node's pool.
+	submissionLifetime = 2 * time.Minute
+)
+
+// getOwnPosition returns the position of this node's lane after its signed batches.
+func (p *path) getOwnPosition() position {
+	next := p.finalized.positions[p.config.Self]
+	for _, sent := range p.outboxes[p.config.Self] {
+		next = position{sent.sequence + 1, next.size + sent.size}
+	}
+	return next
+}
+
+// isLaneBlocked reports whether the latest payload is full and omits an own batch that the leader had. The lane then signs
+// nothing, so that a high tip does not queue behind signed low ones.
+func (p *path) isLaneBlocked() bool {
+	sentBefore := time.UnixMilli(int64(p.latest.Timestamp)).Add(-p.getDelay(p.config.Self, p.getLeader()))
+	return p.latest.isFull() && slices.ContainsFunc(p.outboxes[p.config.Self], func(sent *sentBatch) bool {
+		return sent.sequence == p.latest.positions[sent.lane].sequence && sent.sentAt.Before(sentBefore)
+	})
+}
+
+// computeCredit returns the size that this node's lane may still sign.
+func (p *path) computeCredit(now time.Time) int {
+	if now.Before(p.signFrom) {
+		return 0
+	}
+	own := p.headState.credits[p.config.Self]
+	return own.settled + own.window - p.getOwnPosition().size
+}
+
+// selectHome returns the first home that s has not tried: the leader, and then a sequence that depends on the sender.
+func (p *path) selectHome(s *submission) quorum.ValidatorIndex {
+	for ; ; s.homeCount++ {
+		home := p.getLeader()
+		if s.homeCount > 0 {
+			home = quorum.ValidatorIndex(hashSender(s.Sender, s.homeCount) % uint64(p.validatorCount))
+		}
+		if !p.isAvoided[home] { // This node never avoids itself.
+			return home
+		}
+	}
+}
+
+// findFirstGaps returns, for each sender of an unsigned submission, the lowest nonce that is neither executed nor pending here.
+func (p *path) findFirstGaps() (map[common.Address]uint64, error) {
+	headState, err := p.environment.GetState(p.head)
+	if err != nil {
+		return nil, err
+	}
+	gaps := make(map[common.Address]uint64)
+	for _, s := range p.unsigned {
+		if _, isKnown := gaps[s.Sender]; isKnown {
+			continue
+		}
+		nonce, err := headState.GetNonce(s.Sender)
+		if err != nil {
+			return nil, err
+		}
+		for p.senders[s.Sender].nonceCounts[nonce] > 0 {
+			nonce++
+		}
+		gaps[s.Sender] = nonce
+	}
+	return gaps, nil
+}
+
+// sortByTipAndNonce sorts by descending tip, and then each sender's submissions by nonce among the indexes that they have.
+func sortByTipAndNonce(submissions []*submission) {
+	slices.SortStableFunc(submissions, func(a, b *submission) int { return cmp.Compare(b.tip, a.tip) })
+	bySender := make(map[common.Address][]*submission)
+	for _, s := range submissions {
+		bySender[s.Sender] = append(bySender[s.Sender], s)
+	}
+	for _, chain := range bySender {
+		slices.SortStableFunc(chain, func(a, b *submission) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
+	}
+	for index, s := range submissions {
+		chain := bySender[s.Sender]
+		submissions[index], bySender[s.Sender] = chain[0], chain[1:]
+	}
+}
+
+// routing is one pass over the unsigned submissions.
+type routing struct {
+	*path
+	now                  time.Time
+	isSendDue, isBlocked bool
+	credit               int
+	firstGaps            map[common.Address]uint64
+	// predecessors has each sender's last submission in this pass that the own lane has not taken.
+	predecessors        map[common.Address]*submission
+	signed              [][]byte
+	overflows, refusals []message
+}
+
+// routeSubmissions gives the own lane to the highest tips, and forwards the rest to their homes. It signs only if isSendDue.
+func (p *path) routeSubmissions(now time.Time, isSendDue bool) error {
+	firstGaps, err := p.findFirstGaps()
+	if err != nil {
+		return err
+	}
+	r := &routing{
+		path: p, now: now, isSendDue: isSendDue, isBlocked: p.isLaneBlocked(), credit: p.computeCredit(now), firstGaps: firstGaps,
+		predecessors: make(map[common.Address]*submission), overflows: make([]message, p.validatorCount), refusals: make([]message, p.validatorCount),
+	}
+	sortByTipAndNonce(p.unsigned)
+	for _, s := range p.unsigned {
+		if s.stage == stageForwarded && now.Sub(s.forwardedAt) >= homeTimeout {
+			p.isAvoided[s.peer], s.stage, s.mayExecute, s.queuedAt = true, stageQueued, true, p.getAgeClock()
+		}
+		switch {
+		case s.stage == stageForwarded:
+			r.predecessors[s.Sender] = s
+		case s.stage == stageQueued && s.done == nil:
+			r.routeCopy(s)
+		case s.stage == stageQueued && !r.routeSubmission(s):
+			r.predecessors[s.Sender] = s
+		}
+	}
+	p.unsigned = slices.DeleteFunc(p.unsigned, func(s *submission) bool { return s.stage > stageForwarded })
+	if isSendDue {
+		p.signBatches(r.signed)
+	}
+	p.sendToEach(kindOverflow, r.overflows)
+	p.sendToEach(kindRefusal, r.refusals)
+	return nil
+}
+
+// takeCredit reports whether the own lane has credit for s, which it then signs as soon as it may.
+func (r *routing) takeCredit(s *submission) bool {
+	size := r.computeSize(s.Raw)
+	if size > r.credit {
+		return false
+	}
+	if r.credit -= size; r.isSendDue && !r.isBlocked {
+		s.stage, r.signed = stageSigned, append(r.signed, s.Raw)
+	}
+	return true
+}
+
+// routeCopy signs a transaction whose home this node is, or refuses it before the entry node's timeout.
+func (r *routing) routeCopy(s *submission) {
+	if r.takeCredit(s); s.stage == stageQueued && r.now.Sub(s.submittedAt) >= homeTimeout/2 {
+		r.completeSubmission(s, nil)
+		r.refusals[s.peer].IDs = append(r.refusals[s.peer].IDs, s.id)
+	}
+}
+
+// routeSubmission reports whether the own lane takes s. An entry that waits in the backlog for a lower nonce uses credit,
+// and shrinks its window if it expires. So s follows its predecessor, and behind a nonce gap it uses no reserve, or no
+// credit at all if the missing nonce has failed here.
+func (r *routing) routeSubmission(s *submission) bool {
+	needsReserve, predecessor, firstGap := r.credit-r.computeSize(s.Raw) < reservedBytes, r.predecessors[s.Sender], r.firstGaps[s.Sender]
+	_, hasGapFailed := r.senders[s.Sender].nonceCounts[firstGap]
+	home := r.config.Self
+	switch isLate := r.getAgeClock()-s.queuedAt >= queueTimeout; {
+	case r.now.Sub(s.submittedAt) >= submissionLifetime || (isLate && s.mayExecute):
+		r.completeSubmission(s, mempool.ErrExpired)
+		return false
+	case isLate:
+		r.completeSubmission(s, fmt.Errorf("%w: no lane had credit for %s", mempool.ErrOverloaded, queueTimeout))
+		return false
+	case (predecessor != nil && predecessor.stage != stageForwarded) || (s.Nonce() > firstGap && (needsReserve || hasGapFailed)):
+		s.queuedAt = r.getAgeClock()
+		return false
+	case predecessor != nil:
+		home, s.homeCount = predecessor.peer, predecessor.homeCount
+	case needsReserve:
+		home = r.selectHome(s)
+	}
+	if home == r.config.Self {
+		isTaken := r.takeCredit(s)
+		if !isTaken {
+			s.homeCount++
+		}
+		return isTaken
+	}
+	r.lastID++
+	s.stage, s.peer, s.id, s.forwardedAt = stageForwarded, home, r.lastID, r.now
+	overflow := &r.overflows[home]
+	overflow.IDs, overflow.Transactions = append(overflow.IDs, s.id), append(overflow.Transactions, s.Raw)
+	return false
+}
+
+// sendToEach sends each validator the element of messages at its index, unless that is empty.
+func (p *path) sendToEach(kind messageKind, messages []message) {
+	for to, m := range messages {
+		if len(m.IDs) > 0 {
+			p.sendMessage(kind, quorum.ValidatorIndex(to), m)
+		}
+	}
+}
+
+func (p *path) signBatches(transactions [][]byte) {
+	p.lastSignedSize = 0
+	for len(transactions) > 0 {
+		count, size := 1, p.computeSize(transactions[0])
+		for ; count < len(transactions) && size+p.computeSize(transactions[count]) <= maxBatchBytes; count++ {
+			size += p.computeSize(transactions[count])
+		}
+		signed := p.newBatch(int(p.config.Self), p.getOwnPosition().sequence, transactions[:count])
+		p.outboxes[p.config.Self], transactions = append(p.outboxes[p.config.Self], &sentBatch{batch: signed}), transactions[count:]
+		p.lastSignedSize += size
+	}
+}
+
+// admitOverflow makes this node the home of a peer's transactions. Before it validates one, it refuses it if the queued
+// transactions with at least its claimed tip use up the credit. It then refuses the rest too, which may be higher nonces.
+func (p *path) admitOverflow(from quorum.ValidatorIndex, overflow message) {
+	credit := max(p.computeCredit(p.config.Now()), p.lastSignedSize)
+	var refusal message
+	copies := slices.DeleteFunc(slices.Clone(p.unsigned), func(s *submission) bool { return s.done != nil || s.stage != stageQueued })
+	for index, raw := range overflow.Transactions {
+		var claimed types.Transaction
+		if p.submissions[string(raw)] != nil || claimed.UnmarshalBinary(raw) != nil {
+			continue
+		}
+		size, tip := p.computeSize(raw), claimed.GasTipCap().Int64()
+		for _, s := range copies {
+			if s.tip >= tip {
+				size += p.computeSize(s.Raw)
+			}
+		}
+		if size <= credit {
+			if transaction := p.environment.DecodeReceived([][]byte{raw}, nil)[0]; transaction != nil && p.checkAdmission(transaction) == nil {
+				s := p.addSubmission(transaction)
+				s.peer, s.id, copies = from, overflow.IDs[index], append(copies, s)
+				continue
+			}
+		}
+		refusal.IDs = overflow.IDs[index:]
+		break
+	}
+	if len(refusal.IDs) > 0 {
+		p.sendMessage(kindRefusal, from, refusal)
+	}
+}
+
+func (p *path) handleRefusal(home quorum.ValidatorIndex, ids []uint64) {
+	slices.Sort(ids)
+	for _, s := range p.unsigned {
+		if _, isRefused := slices.BinarySearch(ids, s.id); isRefused && s.stage == stageForwarded && s.peer == home {
+			s.stage = stageQueued
+			s.homeCount++
+		}
+	}
+}
+
+// markOrdered restarts homeTimeout for the submissions in a proposal, and ends the routing of those in a finalized payload.
+func (p *path) markOrdered(o *order, isFinalized bool) {
+	for _, entry := range o.entries {
+		if s := p.submissions[string(entry.raw)]; s != nil {
+			if s.forwardedAt = p.config.Now(); isFinalized {
+				s.stage = stageOrdered
+			}
+		}
+	}
+}
+
+// requeueUnordered takes an own batch whose sequence number is finalized, perhaps with a version from before a restart.
+func (p *path) requeueUnordered(own *batch) {
+	for _, raw := range own.transactions {
+		if s := p.submissions[string(raw)]; s != nil && s.stage == stageSigned {
+			s.stage, s.queuedAt, p.unsigned = stageQueued, p.getAgeClock(), append(p.unsigned, s)
+		}
+	}
+}
