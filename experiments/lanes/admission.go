@@ -128,10 +128,10 @@ func (p *path) checkAdmission(transaction *execution.Transaction) error {
 	tips, tip := p.headState.executableTips, transaction.GasTipCap().Int64()
 	wait := time.Duration(sort.Search(len(tips), func(index int) bool { return tips[index] < tip })) * p.meanCost
 	senderShare := float64(hashSender(transaction.Sender, 0)) / math.MaxUint64
-	if wait > minRefusalWait+time.Duration(senderShare*float64(maxRefusalWait-minRefusalWait)) {
+	if wait > p.scaleDuration(minRefusalWait+time.Duration(senderShare*float64(maxRefusalWait-minRefusalWait))) {
 		return fmt.Errorf("%w: the estimated wait at tip %d is %s", mempool.ErrOverloaded, tip, wait)
 	}
-	if load != nil && time.Duration(load.pendingCount)*load.lastCost >= maxSenderCost {
+	if load != nil && time.Duration(load.pendingCount)*load.lastCost >= p.scaleDuration(maxSenderCost) {
 		return fmt.Errorf("%w: sender %s has %d pending transactions", mempool.ErrOverloaded, transaction.Sender, load.pendingCount)
 	}
 	return nil
@@ -169,7 +169,7 @@ func (p *path) getAgeClock() time.Duration {
 
 // GetCompetingTip implements transactionpath.Path. It returns the lowest tip whose estimated wait is below minRefusalWait.
 func (p *path) GetCompetingTip() *big.Int {
-	if index := int(minRefusalWait / max(p.meanCost, 1)); index < len(p.headState.executableTips) {
+	if index := int(p.scaleDuration(minRefusalWait) / max(p.meanCost, 1)); index < len(p.headState.executableTips) {
 		return big.NewInt(p.headState.executableTips[index] + 1)
 	}
 	return nil

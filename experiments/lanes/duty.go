@@ -50,7 +50,7 @@ func (p *path) sendBatches(now time.Time) {
 			}
 			if sent.sentAt.IsZero() {
 				sent.sentAt, sent.minHeight = now, max(p.latest.Height, p.config.GetNetworkHeight())+skipHeightCount
-				sent.deadline = now.Add(skipDeadline + time.Duration(outstandingSize*p.validatorCount)*byteAllowance)
+				sent.deadline = now.Add(skipDeadline + time.Duration(outstandingSize*p.intervalFactor*p.validatorCount)*byteAllowance)
 				unsent = append(unsent, sent.batch)
 			}
 		}

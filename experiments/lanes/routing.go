@@ -126,7 +126,7 @@ func (p *path) routeSubmissions(now time.Time, isSendDue bool) error {
 	}
 	sortByTipAndNonce(p.unsigned)
 	for _, s := range p.unsigned {
-		if s.stage == stageForwarded && now.Sub(s.forwardedAt) >= homeTimeout {
+		if s.stage == stageForwarded && now.Sub(s.forwardedAt) >= p.scaleDuration(homeTimeout) {
 			p.isAvoided[s.peer], s.stage, s.mayExecute, s.queuedAt = true, stageQueued, true, p.getAgeClock()
 		}
 		switch {
@@ -161,7 +161,7 @@ func (r *routing) takeCredit(s *submission) bool {
 
 // routeCopy signs a transaction whose home this node is, or refuses it before the entry node's timeout.
 func (r *routing) routeCopy(s *submission) {
-	if r.takeCredit(s); s.stage == stageQueued && r.now.Sub(s.submittedAt) >= homeTimeout/2 {
+	if r.takeCredit(s); s.stage == stageQueued && r.now.Sub(s.submittedAt) >= r.scaleDuration(homeTimeout)/2 {
 		r.completeSubmission(s, nil)
 		r.refusals[s.peer].IDs = append(r.refusals[s.peer].IDs, s.id)
 	}
@@ -174,12 +174,12 @@ func (r *routing) routeSubmission(s *submission) bool {
 	needsReserve, predecessor, firstGap := r.credit-r.computeSize(s.Raw) < reservedBytes, r.predecessors[s.Sender], r.firstGaps[s.Sender]
 	_, hasGapFailed := r.senders[s.Sender].nonceCounts[firstGap]
 	home := r.config.Self
-	switch isLate := r.getAgeClock()-s.queuedAt >= queueTimeout; {
-	case r.now.Sub(s.submittedAt) >= submissionLifetime || (isLate && s.mayExecute):
+	switch isLate := r.getAgeClock()-s.queuedAt >= r.scaleDuration(queueTimeout); {
+	case r.now.Sub(s.submittedAt) >= submissionLifetime || (isLate && (s.mayExecute || r.HasChainAge)):
 		r.completeSubmission(s, mempool.ErrExpired)
 		return false
 	case isLate:
-		r.completeSubmission(s, fmt.Errorf("%w: no lane had credit for %s", mempool.ErrOverloaded, queueTimeout))
+		r.completeSubmission(s, fmt.Errorf("%w: no lane had credit for %s", mempool.ErrOverloaded, r.scaleDuration(queueTimeout)))
 		return false
 	case (predecessor != nil && predecessor.stage != stageForwarded) || (s.Nonce() > firstGap && (needsReserve || hasGapFailed)):
 		s.queuedAt = r.getAgeClock()
