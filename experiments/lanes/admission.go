@@ -41,6 +41,8 @@ const (
 type submission struct {
 	*execution.Transaction
 	tip   int64
+	nonce uint64
+	load  *senderLoad
 	stage stage
 	// done is nil for a copy at a home.
 	done chan struct{}
@@ -69,6 +71,14 @@ type senderLoad struct {
 	highestNonce uint64
 	// lastCost is that of the sender's last executed submission, or 0.
 	lastCost time.Duration
+
+	// The other fields apply to one routing pass. chain has the unsigned submissions while they are sorted.
+	chain []*submission
+	// firstGap is the lowest nonce that is neither executed nor pending here.
+	firstGap     uint64
+	hasGapFailed bool
+	// predecessor is the last submission so far that the own lane has not taken.
+	predecessor *submission
 }
 
 // entryNode has the submissions of a path.
@@ -144,6 +154,7 @@ func (p *path) addSubmission(transaction *execution.Transaction) *submission {
 		p.senders[s.Sender] = &senderLoad{lastCost: p.meanCost, nonceCounts: make(map[uint64]int)}
 	}
 	load := p.senders[s.Sender]
+	s.load, s.nonce = load, s.Nonce()
 	load.pendingCount, load.highestNonce = load.pendingCount+1, max(load.highestNonce, s.Nonce())
 	load.nonceCounts[s.Nonce()]++
 	return s
@@ -152,8 +163,8 @@ func (p *path) addSubmission(transaction *execution.Transaction) *submission {
 func (p *path) completeSubmission(s *submission, err error) {
 	s.stage, s.err = stageDone, err
 	delete(p.submissions, string(s.Raw))
-	p.senders[s.Sender].pendingCount--
-	p.senders[s.Sender].nonceCounts[s.Nonce()]--
+	s.load.pendingCount--
+	s.load.nonceCounts[s.Nonce()]--
 	if s.done != nil {
 		close(s.done)
 	}
@@ -184,7 +195,7 @@ func (p *path) applyBlock(block *execution.Block) {
 		cost := block.Charges[index].Cost
 		p.meanCost += (cost - p.meanCost) / meanCostCount
 		if s := p.submissions[string(transaction.Raw)]; s != nil {
-			p.senders[s.Sender].lastCost = cost
+			s.load.lastCost = cost
 			p.completeSubmission(s, nil)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -62,80 +61,69 @@ func (p *path) selectHome(s *submission) quorum.ValidatorIndex {
 	}
 }
 
-// findFirstGaps returns, for each sender of an unsigned submission, the lowest nonce that is neither executed nor pending here.
-func (p *path) findFirstGaps() (map[common.Address]uint64, error) {
+// prepareSenders sorts the unsigned submissions by descending tip, and then each sender's by nonce among the indexes
+// that they have. It resets the fields of their senders for a pass.
+func (p *path) prepareSenders() error {
 	headState, err := p.environment.GetState(p.head)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	gaps := make(map[common.Address]uint64)
+	slices.SortStableFunc(p.unsigned, func(a, b *submission) int { return cmp.Compare(b.tip, a.tip) })
+	var loads []*senderLoad
 	for _, s := range p.unsigned {
-		if _, isKnown := gaps[s.Sender]; isKnown {
-			continue
+		if len(s.load.chain) == 0 {
+			loads = append(loads, s.load)
 		}
-		nonce, err := headState.GetNonce(s.Sender)
-		if err != nil {
-			return nil, err
+		s.load.chain = append(s.load.chain, s)
+	}
+	for _, load := range loads {
+		slices.SortStableFunc(load.chain, func(a, b *submission) int { return cmp.Compare(a.nonce, b.nonce) })
+		if load.firstGap, err = headState.GetNonce(load.chain[0].Sender); err != nil {
+			return err
 		}
-		for p.senders[s.Sender].nonceCounts[nonce] > 0 {
-			nonce++
+		for load.nonceCounts[load.firstGap] > 0 {
+			load.firstGap++
 		}
-		gaps[s.Sender] = nonce
+		_, load.hasGapFailed = load.nonceCounts[load.firstGap]
+		load.predecessor = nil
 	}
-	return gaps, nil
-}
-
-// sortByTipAndNonce sorts by descending tip, and then each sender's submissions by nonce among the indexes that they have.
-func sortByTipAndNonce(submissions []*submission) {
-	slices.SortStableFunc(submissions, func(a, b *submission) int { return cmp.Compare(b.tip, a.tip) })
-	bySender := make(map[common.Address][]*submission)
-	for _, s := range submissions {
-		bySender[s.Sender] = append(bySender[s.Sender], s)
+	for index, s := range p.unsigned {
+		p.unsigned[index], s.load.chain = s.load.chain[0], s.load.chain[1:]
 	}
-	for _, chain := range bySender {
-		slices.SortStableFunc(chain, func(a, b *submission) int { return cmp.Compare(a.Nonce(), b.Nonce()) })
-	}
-	for index, s := range submissions {
-		chain := bySender[s.Sender]
-		submissions[index], bySender[s.Sender] = chain[0], chain[1:]
-	}
+	return nil
 }
 
 // routing is one pass over the unsigned submissions.
 type routing struct {
 	*path
 	now                  time.Time
+	age                  time.Duration
 	isSendDue, isBlocked bool
 	credit               int
-	firstGaps            map[common.Address]uint64
-	// predecessors has each sender's last submission in this pass that the own lane has not taken.
-	predecessors        map[common.Address]*submission
-	signed              [][]byte
-	overflows, refusals []message
+	signed               [][]byte
+	overflows, refusals  []message
 }
 
 // routeSubmissions gives the own lane to the highest tips, and forwards the rest to their homes. It signs only if isSendDue.
 func (p *path) routeSubmissions(now time.Time, isSendDue bool) error {
-	firstGaps, err := p.findFirstGaps()
-	if err != nil {
+	if err := p.prepareSenders(); err != nil {
 		return err
 	}
 	r := &routing{
-		path: p, now: now, isSendDue: isSendDue, isBlocked: p.isLaneBlocked(), credit: p.computeCredit(now), firstGaps: firstGaps,
-		predecessors: make(map[common.Address]*submission), overflows: make([]message, p.validatorCount), refusals: make([]message, p.validatorCount),
+		path: p, now: now, isSendDue: isSendDue, isBlocked: p.isLaneBlocked(), credit: p.computeCredit(now), age: p.getAgeClock(),
+		overflows: make([]message, p.validatorCount), refusals: make([]message, p.validatorCount),
 	}
-	sortByTipAndNonce(p.unsigned)
 	for _, s := range p.unsigned {
 		if s.stage == stageForwarded && now.Sub(s.forwardedAt) >= p.scaleDuration(homeTimeout) {
 			p.isAvoided[s.peer], s.stage, s.mayExecute, s.queuedAt = true, stageQueued, true, p.getAgeClock()
 		}
 		switch {
 		case s.stage == stageForwarded:
-			r.predecessors[s.Sender] = s
+			s.load.predecessor = s
 		case s.stage == stageQueued && s.done == nil:
 			r.routeCopy(s)
 		case s.stage == stageQueued && !r.routeSubmission(s):
-			r.predecessors[s.Sender] = s
+			s.load.predecessor = s
 		}
 	}
 	p.unsigned = slices.DeleteFunc(p.unsigned, func(s *submission) bool { return s.stage > stageForwarded })
@@ -171,18 +159,17 @@ func (r *routing) routeCopy(s *submission) {
 // and shrinks its window if it expires. So s follows its predecessor, and behind a nonce gap it uses no reserve, or no
 // credit at all if the missing nonce has failed here.
 func (r *routing) routeSubmission(s *submission) bool {
-	needsReserve, predecessor, firstGap := r.credit-r.computeSize(s.Raw) < reservedBytes, r.predecessors[s.Sender], r.firstGaps[s.Sender]
-	_, hasGapFailed := r.senders[s.Sender].nonceCounts[firstGap]
+	needsReserve, predecessor := r.credit-r.computeSize(s.Raw) < reservedBytes, s.load.predecessor
 	home := r.config.Self
-	switch isLate := r.getAgeClock()-s.queuedAt >= r.scaleDuration(queueTimeout); {
+	switch isLate := r.age-s.queuedAt >= r.scaleDuration(queueTimeout); {
 	case r.now.Sub(s.submittedAt) >= submissionLifetime || (isLate && (s.mayExecute || r.HasChainAge)):
 		r.completeSubmission(s, mempool.ErrExpired)
 		return false
 	case isLate:
 		r.completeSubmission(s, fmt.Errorf("%w: no lane had credit for %s", mempool.ErrOverloaded, r.scaleDuration(queueTimeout)))
 		return false
-	case (predecessor != nil && predecessor.stage != stageForwarded) || (s.Nonce() > firstGap && (needsReserve || hasGapFailed)):
-		s.queuedAt = r.getAgeClock()
+	case (predecessor != nil && predecessor.stage != stageForwarded) || (s.nonce > s.load.firstGap && (needsReserve || s.load.hasGapFailed)):
+		s.queuedAt = r.age
 		return false
 	case predecessor != nil:
 		home, s.homeCount = predecessor.peer, predecessor.homeCount
