@@ -1,4 +1,4 @@
-# Transaction lanes: designed and simulated, but not chosen
+# Transaction lanes: compared with the pool, and not chosen
 
 ## Problem
 
@@ -8,9 +8,97 @@ An independent model reviewer broke it in seven simulated cases, and repaired it
 
 ## Decision
 
-The repaired design adds about as much code as it deletes, keeps a pool for overflow, and lets any wallet set lanes against each other (section 11). On 150 machines the pool handled
-uneven entry and censoring leaders well, and failed for lack of backpressure. So the pool stays, and takes the parts that stand alone: the acknowledged height, the accrual of the budget and the succession.
-The lanes' advantage remains: a leader cannot buy an excuse for omitting a transaction. The two have not yet run in the same simulator.
+The node keeps [the new pool](transaction-pool.md), and lanes stay in `experiments/lanes`. In the same simulator, the pool violates a property in 14 of 85 runs, lanes in 23, and the old pool in 29.
+Lanes fail where a few senders outbid the others, and where one sender's nonces spread over several lanes. The pool took their parts that stand alone: the acknowledged height, the accrual of the budget and the succession.
+
+**Lanes win in three respects**, and the pool should learn from the first two:
+
+- **They almost never replace an honest leader**: in 1 of 85 runs, against 9 for the new pool and 5 for the old one. Their leader needs no state, so it never resigns for execution lag, which is the first cause in 7 of the pool's 9 runs.
+- **A leader gains little by costly transactions**, because execution chooses the order. With 49 such liars of 150, the p50 is 0.5 s and nothing fails, against 5.2 s and 3,496 failures.
+  That advantage ends when the liars also censor: the p50 is then 10.0 s with 46,136 failures, against 3.7 s and 4,488 for the pool.
+- **Censors and slow leaders cost less time** among 10 validators, because the duty rule reads payloads and does not wait for execution.
+
+## The comparison
+
+All figures are simulated. *Lanes* follow sections 2 to 6 below. *Lanes with chain age* take two more rules from the pool: a submission ages only during cut blocks, and an error after acceptance says that the outcome is unknown.
+
+| | Old pool | New pool | Lanes | Lanes with chain age |
+|---|---|---|---|---|
+| **60 random seeds:** runs with a violation | 23 | **9** | 14 | 14 |
+| Runs that violate property 1, 2, 3, 4, 5 | 0, 3, 2, 12, 9 | 0, 2, 5, 0, 4 | 1, 8, 1, 4, 9 | 0, 10, 1, 2, 9 |
+| Runs in which a user's transaction failed | 33 | **13** | 20 | 20 |
+| Median of the runs' p50 / p99 | 235 / infinite | **223 / 2,381** | 326 / 3,194 | 324 / 3,238 |
+| **25 named cases:** runs with a violation | 6 | **5** | 9 | 9 |
+| Runs that violate property 1, 2, 3, 4, 5 | 0, 2, 3, 1, 4 | 0, 2, 4, 0, 0 | 1, 4, 0, 3, 5 | 0, 6, 0, 1, 5 |
+| Honest leaders replaced during the load | 3 | 11 | **0** | **0** |
+| **Users' p50 / p99 in ms:** healthy | **196 / 303** | 197 / 308 | 210 / 317 | 210 / 317 |
+| A costly leader | 186 / 1,501 | 191 / 1,747 | 400 / **737** | 400 / **737** |
+| 49 costly liars of 150 | 7,381 / infinite | 5,152 / infinite | **514 / 6,192** | **514 / 6,192** |
+| The same with seed 2 | 10,348 / infinite | 2,747 / infinite | **533 / 4,608** | **533 / 4,608** |
+| 49 liars of 150, costly and censoring | not run | **3,727** / infinite | 9,954 / infinite | not run |
+| Three censoring leaders | 299 / 4,841 | 220 / 3,268 | 216 / infinite | 266 / **2,541** |
+| Censorship with slow timestamps | 207 / 3,091 | 209 / 2,373 | 215 / **1,703** | 215 / **1,703** |
+| One leader slows down | 191 / 1,253 | 204 / 750 | 252 / **635** | 252 / **635** |
+| Ten bots outbid everyone | 1,544 / infinite | **270 / 1,377** | 704 / 3,936 | 909 / infinite |
+| One key outbids everyone | 201 / 356 | **200 / 312** | 984 / infinite | 984 / infinite |
+| Bots with low estimates | infinite | **209 / 340** | infinite | infinite |
+| **Receipts a second:** 2x overload | 8,963 | 9,004 | 8,806 | 8,956 |
+| An overload on slow machines | 4,768 | **5,035** | 4,571 | 4,462 |
+| An overload in which the fastest third sets the pace | 5,145 | 6,467 | 8,460 | **8,476** |
+| Ten bots outbid everyone | 8,058 | **9,366** | 7,702 | 8,152 |
+| Highest tips' p99 in the 2x overload, seeds 1; 2 | **463; 653** | 502; 1,609 | 1,172; 792 | 1,312; 755 |
+| **Busiest validator's cores:** healthy | 1.23 | 1.23 | 1.21 | 1.21 |
+| 2x overload | 3.24 | 3.26 | 3.24 | 3.25 |
+| 49 costly liars of 150 | 2.07 | 2.15 | 2.17 | 2.17 |
+| **Lines; named constants** | 4,700; 108 | 4,800; 57 | 1,350; 41, as a model | the same |
+| **Exceptions** to the paper design | Not counted | [3](transaction-pool.md#exceptions-that-the-properties-needed), and [7 for witnesses](inclusion-counters.md#what-the-paper-design-lacked) | 6 | 8 |
+
+A percentile is infinite if that share of the transactions got no receipt. The lines of the pools are production code, counted as in [their journal](transaction-pool.md). Those of lanes are not comparable, because the model omits what is listed below.
+
+### Method
+
+`experiments/lanes/compare.sh pool 5648651a -path-seeds 63` runs the old pool, `compare.sh pool 6edd7c05 -path-seeds 63` the new one, and `compare.sh lanes HEAD -path-seeds 63` lanes, with `-chain-age` for the last column.
+Each gets the same machines, arrivals, faults, CPU model and checks. The old pool ran with the consensus and the execution rules of its own commit. We gave it by hand the later, lower CPU charge for a refused transaction, which the script does not.
+
+The random seeds are 1 to 63 without the three that have 150 validators. The named cases use seed 1, without the two for earlier rules versions and the one for stale acknowledgements. Latency covers the users during the whole load, and throughput all streams in its second half.
+The simulator does not report the leader's CPU time separately, so the table has the busiest validator's. Each cell for a named case is one run, and the two seeds of the overload show how much a p99 varies.
+
+The comparison favors the new pool in one way: it was repaired against these cases and seeds at length, and lanes only against three overloads and one seed. Lanes with a turn list might keep property 5, but their credit and admission would need turns too. We did not try that.
+
+### What is built, and what is modeled
+
+Lanes are a `transactionpath.Path` under the real consensus engine, payload rules, budget, window and base fee. They have batches, selection, credit, the backlog with its order and cuts, the entry policy, homes, the duty rule, witnesses and reports.
+
+| Part | In the simulator | Favors |
+|---|---|---|
+| Signatures of batches | 57 µs for each are added to a block's execution. Voters check neither them nor credit, and no lane equivocates on purpose. | Lanes |
+| State and proofs | All validators read backlog and credit from one shared structure. The header's commitment, the proof of the limits, snapshots, replay and epochs do not exist. | Lanes |
+| A lying leader's own entries | They share one extra lane, and those beyond its credit are ignored. Liars do not fill their lanes while others lead. | Lanes |
+| Lies that delay or select transactions | They omit every batch, so the leader is replaced at once. The lie that frames the leader has no effect. This concerns 8 seeds and one case. Without those seeds, the pools have 22 and 9 runs with a violation, and lanes 13. | Lanes |
+| Drained wallets, nonce versions, EIP-7702 | No workload has them, so entry rule 5 and the reserve for small transactions are absent. An entry whose nonce is used when it is ordered costs no penalty. | Lanes |
+| Timing of batches | A lane knows its exact delay to the leader. | Lanes |
+| Duplicates | They count with their whole size, not as a hash. | The pool |
+| Witnesses | They follow the validator indexes, not a permutation, and get a batch only once a payload skips it. | Neither |
+
+### Failures and wrong guesses
+
+The stand-alone model let a client abandon its sender after a failure. These clients continue with the next nonce, as a lender's key does. A cut or a refusal then leaves a nonce gap, the later nonces fill the backlog and expire,
+the penalty closes the windows, and the missing nonce finds no credit. Our first version never recovered from a 2x overload. Lanes needed these exceptions, which were not measured one by one:
+
+1. A transaction behind a nonce gap uses no reserve and no home.
+2. It uses no credit at all if the missing nonce failed at the same node.
+3. Admission never refuses a nonce below one that is pending.
+4. A sender's nonces are routed in order, and follow their predecessor to its home.
+5. A home refuses the rest of a message after its first refusal, and returns what it has not signed in 250 ms. With the fourth, this raised the receipts beside ten bots from 708 to 7,702 a second.
+6. All sizes and the entry policy's times grow with the block interval. Before that, seed 3 used 42% of its capacity in an overload.
+
+Even so, repeated overloads on 2 cores fail 81,104 of the users' attempts, against 17,720 with the pool. The violations of property 1 are refusals after acceptance for a transaction that then executed, probably through the entry node that its client had left.
+
+We expected the leader to save CPU time, but the busiest validator uses about as much in all three designs. We also expected the pool to win on every property, and it loses on the third.
+
+## The design on paper
+
+The rest of this file is the design, with the evidence that preceded the comparison.
 
 Evidence: [S] simulated in a stand-alone model, [C] computed from the journal, [R] reasoned only. Nothing ran on real nodes. The load simulation omits CPU contention, leader changes, witnesses, identical duplicates and EIP-7702. Its candidate has no per-lane work share. Runs that change one parameter, and the stronger drains, used one seed.
 
