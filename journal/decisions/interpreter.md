@@ -84,7 +84,7 @@ From a profile of the last run, of 144 µs in all. A cache miss takes about 250 
 | Check | Result |
 |---|---|
 | Ethereum's state tests: 7,433 transactions of 1,942 files. One more does not decode. | No difference in 32,387 cases, each on both tiers and on a mix. The cases cover rules versions 1 to 4, and the original gas limits above the cap. |
-| Coverage-guided fuzzing, which also compares work and reads | No difference in 7.2 million inputs and 5.1 core-hours, of which 1.8 ran the final interpreter. The aim was 8. |
+| Coverage-guided fuzzing, which also compares work and reads | No difference in 11.4 million inputs and 8.2 core-hours, of which 4.9 ran the final interpreter. It was still finding new coverage at the end. |
 | Stored devnets of releases 0.1.0, 171c36d and dc017e0, with rules versions 1, 2 and 3 | They replay to the same hashes |
 | Work of 283 opcode and precompile workloads, under versions 2 and 3 | The digest of dc017e0 |
 | Seven contracts that make translation expensive: scattered entries, many exits, deep stacks, folded divisions | At most 2.4 ns a gas. Random code in the baseline tier takes up to 7, and `MULMOD` 12, as before. |

@@ -73,3 +73,8 @@ A leader does about 60 µs more for each transaction than a voter, and the faste
 An entry node with more than its share of clients falls behind too, and its receipts are late. The remedy is to set the rates to what a quorum sustains. The cases that show this are marked as known failures in `test/consensus/path_cases_test.go`.
 
 We considered refusing low tips on a lagging node, and did not build it: beside bots that outbid everyone, it would refuse the users.
+
+## A thousand seeds
+
+At `2a275fdf`, 135 of the first 1,000 random seeds violated a property, in 2.5 core-hours. Of the 109 that violated property 3, the reported term ended by a resignation in 58, for a late transaction in 50, and by a timeout in one.
+The failing seeds with 150 validators are 80, 300, 360, 400, 480, 520, 560, 680, 780 and 900. None has been analyzed.
