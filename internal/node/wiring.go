@@ -150,7 +150,7 @@ func (v *validator) openStores() (err error) {
 		GetFinalizedHeight: func() protocol.Height { return v.payloads.Last().Load().Height },
 		GetExecutedHeight:  func() protocol.Height { return v.chain.Head().Load().Height() },
 	})
-	v.metrics = metrics.NewRecorder(v.config.readClock)
+	v.metrics = metrics.NewRecorder(v.config.readClock, v.getLogger("metrics"))
 	return nil
 }
 

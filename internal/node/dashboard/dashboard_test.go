@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -64,7 +65,7 @@ func newTestHandler(t *testing.T, node any, edits ...func(*Config)) http.Handler
 	t.Cleanup(connection.Close)
 	config := Config{
 		Network: network, LendPath: filepath.Join(t.TempDir(), "lend.json"),
-		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now).ReadLatencies,
+		Client: connection, Headers: newTestTree(t).Tree, ReadLatencies: metrics.NewRecorder(time.Now, slog.Default()).ReadLatencies,
 		FetchPeerTips:      func(context.Context) []*headertree.Node { return make([]*headertree.Node, 1) },
 		ListConnectedPeers: func() []quorum.ValidatorIndex { return nil },
 	}

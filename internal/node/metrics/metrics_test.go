@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -69,7 +70,7 @@ func requireSamples(t *testing.T, handler http.Handler, samples ...string) {
 
 func TestReorgRecordsAreReadOnce(t *testing.T) {
 	node := &fakeNode{reorgs: append(make([]pinapi.Reorg, pinapi.MaxPageLength), pinapi.Reorg{Depth: 9, Deep: true})}
-	handler := NewHandler(NewRecorder(time.Now), node, "test")
+	handler := NewHandler(NewRecorder(time.Now, slog.Default()), node, "test")
 	requireSamples(t, handler, "reorgs_total 1001", "deep_reorgs_total 1", "last_reorg_depth 9")
 	node.reorgs = append(node.reorgs, pinapi.Reorg{Depth: 2})
 	requireSamples(t, handler, "reorgs_total 1002", "deep_reorgs_total 1", "last_reorg_depth 2")
@@ -78,7 +79,7 @@ func TestReorgRecordsAreReadOnce(t *testing.T) {
 
 func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
 	node := &fakeNode{status: pinapi.NodeStatus{Epoch: 5, RulesVersion: 2, Quorum: 3, OrderedHeight: 9, SuperfinalHeight: 4}}
-	handler := NewHandler(NewRecorder(time.Now), node, "test")
+	handler := NewHandler(NewRecorder(time.Now, slog.Default()), node, "test")
 	requireSamples(t, handler, "ready 1", "superfinal_height 4")
 	node.status.Syncing = true
 	requireSamples(t, handler, "ready 0", "finalized_height 9", "equivocating_validators 2", "epoch 5", "rules_version 2", "quorum_validators 3")
@@ -91,7 +92,8 @@ func TestSyncingNodeExportsNoOldChainValues(t *testing.T) {
 
 func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		recorder := NewRecorder(time.Now)
+		var log bytes.Buffer
+		recorder := NewRecorder(time.Now, slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug})))
 		var finalized watch.Value[*protocol.SealedPayload]
 		var certified watch.Value[protocol.CertifiedCheckpoint]
 		finalized.Store(&protocol.SealedPayload{})
@@ -122,11 +124,12 @@ func TestStagesAreTimedFromTheLastProposalOfAHeight(t *testing.T) {
 			`block_stage_seconds_count{stage="certified"} 1`, "executed_transactions_total 2", "skipped_transactions_total 3",
 			"executed_queries_total 5", "executed_gas_total 7", "batch_verified_signatures_total 1",
 			"execution_seconds_total 2", "executed_work_seconds_total 0.25", "full_blocks_total 1")
+		require.Contains(t, log.String(), fmt.Sprintf("height=1 proposed_unix_ms=%d verified_ms=1000 finalized_ms=3000 executed_ms=6000 certified_ms=10000", header.Timestamp))
 	})
 }
 
 func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
-	recorder := NewRecorder(time.Now)
+	recorder := NewRecorder(time.Now, slog.Default())
 	recorder.ObserveReceipt(Receipt{Latency: 450 * time.Millisecond})
 	recorder.ObserveFailedSubmission()
 	requireSamples(t, NewHandler(recorder, &fakeNode{}, "test"),
@@ -137,7 +140,7 @@ func TestOnlyReceiptsEnterTheLatencyHistogram(t *testing.T) {
 }
 
 func TestEachTermEndIsCountedOnce(t *testing.T) {
-	recorder, node := NewRecorder(time.Now), &fakeNode{}
+	recorder, node := NewRecorder(time.Now, slog.Default()), &fakeNode{}
 	handler := NewHandler(recorder, node, "test")
 	require.NotContains(t, scrapeMetrics(t, handler), "leader_index")
 	node.status = pinapi.NodeStatus{Term: 9, Leader: new(0), NextLeader: new(2)}
@@ -159,7 +162,7 @@ func (fakePool) GetStatus() mempool.Status {
 func (fakePool) CountLateTransactions() uint64 { return 3 }
 
 func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
-	recorder := NewRecorder(time.Now)
+	recorder := NewRecorder(time.Now, slog.Default())
 	recorder.RegisterPool(fakePool{})
 	recorder.NewResourceMonitor(newTestResources(slog.Default()))
 	text := scrapeMetrics(t, NewHandler(recorder, &fakeNode{status: pinapi.NodeStatus{Leader: new(0), NextLeader: new(1)}}, "test"))
@@ -179,7 +182,7 @@ func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 
 func TestReceiptStagesAddUpToTheLatency(t *testing.T) {
 	now := time.UnixMilli(1_000_000)
-	recorder := NewRecorder(func() time.Time { return now })
+	recorder := NewRecorder(func() time.Time { return now }, slog.Default())
 	proposal := protocol.PayloadHeader{Height: 5, Timestamp: 1_000_000}
 	now = now.Add(4 * time.Second)
 	recorder.ObserveVerified(proposal)
@@ -214,7 +217,7 @@ func (w blockedWriter) Write([]byte) (int, error) {
 
 func TestUnreadRepliesDoNotRefuseAScrape(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := NewHandler(NewRecorder(time.Now), &fakeNode{}, "test")
+		handler := NewHandler(NewRecorder(time.Now, slog.Default()), &fakeNode{}, "test")
 		for range 50 {
 			go handler.ServeHTTP(blockedWriter{httptest.NewRecorder(), t.Context().Done()}, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 			synctest.Wait()
@@ -225,7 +228,7 @@ func TestUnreadRepliesDoNotRefuseAScrape(t *testing.T) {
 
 func TestValidatorAlertsNeedAMetricThatFollowersLack(t *testing.T) {
 	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
-	followerNames := namePattern.FindAllString(scrapeMetrics(t, NewHandler(NewRecorder(time.Now), &fakeNode{}, "test")), -1)
+	followerNames := namePattern.FindAllString(scrapeMetrics(t, NewHandler(NewRecorder(time.Now, slog.Default()), &fakeNode{}, "test")), -1)
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)
 	for _, alert := range []string{"PinchainQuorumAtRisk", "PinchainAnchorWalletLow"} {

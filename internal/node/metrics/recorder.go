@@ -6,6 +6,7 @@ package metrics
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ type timedBlock struct {
 // Recorder accumulates the durations and totals of one node. It is safe for concurrent use.
 type Recorder struct {
 	readClock func() time.Time
+	logger    *slog.Logger
 	startTime time.Time
 	registry  *prometheus.Registry
 
@@ -74,7 +76,8 @@ type Recorder struct {
 }
 
 // NewRecorder returns a Recorder. readClock is the clock of the node's block timestamps.
-func NewRecorder(readClock func() time.Time) *Recorder {
+// logger receives the stage times of each block at the debug level.
+func NewRecorder(readClock func() time.Time, logger *slog.Logger) *Recorder {
 	registry := prometheus.NewRegistry()
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {
@@ -84,7 +87,7 @@ func NewRecorder(readClock func() time.Time) *Recorder {
 		return factory.NewHistogram(prometheus.HistogramOpts{Namespace: namespace, Name: name, Help: help, ConstLabels: labels, Buckets: durationBuckets})
 	}
 	r := &Recorder{
-		readClock: readClock, startTime: readClock(), registry: registry,
+		readClock: readClock, logger: logger, startTime: readClock(), registry: registry,
 		receiptLatency:    newHistogram("receipt_latency_seconds", "Time from a synchronous submission at this node to its receipt.", nil),
 		failedSubmissions: newCounter("failed_submissions_total", "Synchronous submissions that were refused, canceled or timed out."),
 		transactions:      newCounter("executed_transactions_total", "Transactions in the blocks that this process executed."),
@@ -161,8 +164,20 @@ func (r *Recorder) advanceBlocks(height protocol.Height, target stage) {
 			block.stage++
 			r.stageDurations[block.stage].Observe(now.Sub(block.stageTimes[block.stage-1]).Seconds())
 			block.stageTimes[block.stage] = now
+			if block.stage == stageCertified {
+				r.logStageTimes(block)
+			}
 		}
 	}
+}
+
+// logStageTimes logs the milliseconds from the proposal of block to each of its stages.
+func (r *Recorder) logStageTimes(block *timedBlock) {
+	attributes := []any{"height", uint64(block.height), "proposed_unix_ms", block.proposalTime.UnixMilli()}
+	for index, name := range stageNames {
+		attributes = append(attributes, name+"_ms", block.stageTimes[index].Sub(block.proposalTime).Milliseconds())
+	}
+	r.logger.Debug("block stages", attributes...)
 }
 
 // Histogram holds the observations since the start of the process.

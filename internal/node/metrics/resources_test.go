@@ -26,7 +26,7 @@ func newTestResources(logger *slog.Logger) Resources {
 func TestFillingDiskIsExportedAndLoggedOncePerInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var log strings.Builder
-		recorder := NewRecorder(time.Now)
+		recorder := NewRecorder(time.Now, slog.Default())
 		monitor := recorder.NewResourceMonitor(newTestResources(slog.New(slog.NewTextHandler(&log, nil))))
 		for expectedCount := range 3 {
 			ctx, cancel := context.WithTimeout(t.Context(), diskWarningInterval+time.Second)
