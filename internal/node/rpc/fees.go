@@ -35,9 +35,17 @@ func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
 			return nil, err
 		}
 		tip, _ := api.server.suggestTip()
-		price := new(big.Int).Lsh(header.BaseFee, 1)
-		return (*hexutil.Big)(price.Add(price, tip)), nil
+		return (*hexutil.Big)(computeGasPrice(header.BaseFee, tip)), nil
 	})
+}
+
+// computeGasPrice returns twice baseFee plus tip, or the largest fee that a transaction can state.
+func computeGasPrice(baseFee, tip *big.Int) *big.Int {
+	price := new(big.Int).Lsh(baseFee, 1)
+	if price.Add(price, tip).Cmp(math.MaxBig256) > 0 {
+		return math.MaxBig256
+	}
+	return price
 }
 
 type feeHistoryJSON struct {

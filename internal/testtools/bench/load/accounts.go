@@ -44,6 +44,8 @@ func (p *Plan) drawSender(a arrival, random *rand.Rand) int {
 func (p *Plan) getCohort(a arrival) Cohort {
 	_, position := math.Modf(float64(a.sender+1) * math.Phi)
 	switch end := p.sharedBorrowerCount; {
+	case a.stage.stream.wallet != "":
+		return Wallet
 	case a.sender >= end-a.stage.Operations.HotLiquidatorCount && a.sender < end:
 		return Liquidator
 	case position < a.stage.Fees.PriorityShare:

@@ -72,7 +72,9 @@ type generator struct {
 	// streamClients has an element for each stream.
 	streamClients []streamClients
 	stockClients  []*client.Client
-	regions       []regionHealth
+	// lacksFill has an element for each of URLs.
+	lacksFill []atomic.Bool
+	regions   []regionHealth
 	// certifiedHeight and suggestion are those of the last polled node.
 	suggestion      atomic.Pointer[Suggestion]
 	certifiedHeight atomic.Uint64
@@ -137,6 +139,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		g.closeClients()
 		return Result{}, err
 	}
+	g.lacksFill = make([]atomic.Bool, len(g.URLs))
 	g.supply = newSupply(g.Plan.dataset, g.Feed, g.isOwnAccount)
 	g.nonces.next = map[int]uint64{g.Plan.dataset.OperatorIndex(): g.Plan.dataset.OperatorNonce}
 	g.nonces.gaps = make(map[int][]uint64)
@@ -212,6 +215,10 @@ func (g *generator) runRequest(ctx context.Context, next arrival, nonce uint64) 
 	sample := g.newSample(next)
 	if next.operation == Read {
 		g.sendRead(ctx, r, &sample)
+	} else if sample.Cohort == Wallet {
+		if err := g.sendFromWallet(ctx, r, &sample); err != nil {
+			return err
+		}
 	} else if transaction, err := g.buildTransaction(r, nonce); err != nil {
 		return err
 	} else if err := g.submitTransaction(ctx, r, transaction, &sample); err != nil {

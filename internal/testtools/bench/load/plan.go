@@ -64,7 +64,7 @@ func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
 	}
 	firstAccount := plan.sharedBorrowerCount
 	for index, source := range s.ListStreams() {
-		next := &stream{index: index, firstAccount: firstAccount, keyCount: source.KeyCount}
+		next := &stream{index: index, firstAccount: firstAccount, keyCount: source.KeyCount, wallet: source.Wallet}
 		for _, stageSource := range s.ListStages(source) {
 			entryGroup, err := s.ListMembers(stageSource.Clients.EntryGroup)
 			if err != nil {

@@ -34,9 +34,9 @@ func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	route, _ := g.getRoute(r.arrival)
-	err := g.getClients(r.arrival).readNodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
-		switch kind := r.stage.readKinds.selectIndex(r.random.Float64()); kind {
+	kind := r.stage.readKinds.selectIndex(r.random.Float64())
+	readFromNode := func(nodeIndex int, connection *client.Client) error {
+		switch kind {
 		case positionRead:
 			return readPosition(ctx, r, connection)
 		case estimateGasRead:
@@ -59,7 +59,14 @@ func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 		default:
 			return callProbe(ctx, r, connection, kind == singleCallsRead)
 		}
-	})
+	}
+	var err error
+	if _, home := g.Plan.getHome(r.arrival); sample.Cohort.hasOneEndpoint() && kind != subscriptionRead {
+		err = readFromNode(home, g.stockClients[home])
+	} else {
+		route, _ := g.getRoute(r.arrival)
+		err = g.getClients(r.arrival).readNodes.CallNode(ctx, route, readFromNode)
+	}
 	if g.countError(r, err); err == nil {
 		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Succeeded
 	}

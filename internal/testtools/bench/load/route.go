@@ -46,7 +46,7 @@ func (h *regionHealth) getServingContext() context.Context {
 func (g *generator) getRoute(a arrival) (client.Route, context.Context) {
 	regionIndex, home := g.Plan.getHome(a)
 	clients, route, validity := a.stage.Clients, client.Route{NodeIndexes: a.stage.entryGroup}, context.Background()
-	if !clients.Failover || g.Plan.getCohort(a) == Stock {
+	if !clients.Failover || g.Plan.getCohort(a).hasOneEndpoint() {
 		return client.Route{NodeIndexes: []int{home}}, validity
 	}
 	if serving := g.regions[regionIndex].getServingContext(); len(g.regions) > 1 && serving.Err() == nil {

@@ -142,6 +142,6 @@ func TestCohortsFollowTheSuggestedFeesAndStockAccountsUseOneNode(t *testing.T) {
 		}
 		hasSent[cohort] = true
 	}
-	require.Len(t, hasSent, int(CohortCount))
+	require.Len(t, hasSent, int(Wallet), "the cohorts of the shared accounts")
 	require.Zero(t, countArrivals(plan, func(a arrival) bool { return a.operation == Liquidate && plan.getCohort(a) != Liquidator }))
 }

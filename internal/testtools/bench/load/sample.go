@@ -42,10 +42,17 @@ const (
 	Stock
 	// Liquidator accounts are the hot liquidators.
 	Liquidator
+	// Wallet accounts are those of the streams with a scenario.Stream.Wallet.
+	Wallet
 	CohortCount
 )
 
-func (c Cohort) String() string { return [...]string{"ordinary", "priority", "stock", "liquidator"}[c] }
+func (c Cohort) String() string {
+	return [...]string{"ordinary", "priority", "stock", "liquidator", "wallet"}[c]
+}
+
+// hasOneEndpoint reports whether the accounts of c use only the HTTP endpoint of their home node.
+func (c Cohort) hasOneEndpoint() bool { return c == Stock || c == Wallet }
 
 // Outcome is the result of a request.
 type Outcome uint8

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
 // The sequences of random numbers that the scenario's seed determines. Each stream has its own of the first two.
@@ -21,6 +23,7 @@ type stream struct {
 	index int
 	// The stream sends from keyCount accounts that begin at firstAccount, or from the shared ones if keyCount is 0.
 	firstAccount, keyCount int
+	wallet                 scenario.WalletLibrary
 	stages                 []*stage
 }
 
@@ -54,13 +57,18 @@ func (p *Plan) listTransactions(yield func(arrival) bool) {
 		return
 	}
 	var serials [Invalid + 1]int
+	submissionCounts := make([]int, len(p.streams))
 	for next := range p.mergeStreams(randoms, (*stage).listTransactionTimes) {
 		drawn := Operation(next.stage.operations.selectIndex(next.random.Float64()))
 		previous := arrival{operation: Invalid}
 		for _, operation := range next.stage.expandArrival(drawn, next.random) {
 			current := arrival{offset: next.offset, stage: next.stage, operation: operation, serial: serials[operation]}
 			current.sender = p.drawSender(current, next.random)
-			if owner := next.stage.stream; owner.keyCount > 0 && previous.operation == Liquidate {
+			owner := next.stage.stream
+			if owner.wallet != "" { // A wallet takes its nonce from the node, so it cannot send two transactions at once.
+				current.sender = owner.firstAccount + submissionCounts[owner.index]%owner.keyCount
+				submissionCounts[owner.index]++
+			} else if owner.keyCount > 0 && previous.operation == Liquidate {
 				current.sender = owner.firstAccount + (previous.sender-owner.firstAccount+1)%owner.keyCount // Each competitor has another key.
 			}
 			current.seed = next.random.Uint64()

@@ -64,11 +64,7 @@ func (s *submission) sendVersion(ctx context.Context, transaction *types.Transac
 		DisableHedgeBudget: !r.stage.Clients.Hedging, IsDuplicated: r.random.Float64() < r.stage.Clients.DuplicateShare, ShouldAbandon: s.handleFailure,
 		ObserveAttempt: func(nodeIndex int, receipt *types.Receipt, err error) {
 			s.countError(r, err)
-			s.Recorder.Write(&record.Submission{
-				Transaction: raw, Sender: sender, Validator: uint(nodeIndex),
-				ScheduledAt: record.NewTime(s.Clock.Start.Add(r.offset)), AnsweredAt: record.Now(),
-				Receipt: record.NewReceipt(receipt), Error: formatError(err),
-			})
+			s.recordAttempt(r, raw, nodeIndex, receipt, err)
 		},
 	}
 	if r.operation != Invalid { // A defect may change the sender.
@@ -79,13 +75,28 @@ func (s *submission) sendVersion(ctx context.Context, transaction *types.Transac
 		send = s.sendDirectly
 	}
 	receipt, _ := send(ctx, r.arrival, transaction, options) // handleFailure has seen the error.
-	if receipt != nil {
-		s.sample.AnsweredAt, s.sample.Outcome = s.Clock.GetOffset(), Reverted
-		if receipt.Status == types.ReceiptStatusSuccessful {
-			s.sample.Outcome = Succeeded
-		}
-	}
+	s.sample.recordReceipt(receipt, s.Clock.GetOffset())
 	return receipt != nil
+}
+
+// recordAttempt writes the outcome of one attempt to send raw. It has either a receipt or an error.
+func (g *generator) recordAttempt(r *request, raw []byte, nodeIndex int, receipt *types.Receipt, err error) {
+	g.Recorder.Write(&record.Submission{
+		Transaction: raw, Sender: g.Plan.dataset.Addresses[r.sender], Validator: uint(nodeIndex),
+		ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset)), AnsweredAt: record.Now(),
+		Receipt: record.NewReceipt(receipt), Error: formatError(err),
+	})
+}
+
+// recordReceipt does nothing if receipt is nil.
+func (s *Sample) recordReceipt(receipt *types.Receipt, answeredAt time.Duration) {
+	if receipt == nil {
+		return
+	}
+	s.AnsweredAt, s.Outcome = answeredAt, Reverted
+	if receipt.Status == types.ReceiptStatusSuccessful {
+		s.Outcome = Succeeded
+	}
 }
 
 // handleFailure implements client.SendOptions.ShouldAbandon. It also ends the send of a version that needs a replacement.

@@ -34,11 +34,6 @@ type Figures struct {
 	PeakPercent        Figure `json:"peak_percent"`
 	OfferedPeakPercent Figure `json:"offered_peak_percent"`
 
-	OfferedReadsPerSecond Figure `json:"offered_reads_per_s"`
-	ReadsPerSecond        Figure `json:"reads_per_s"`
-	ReadP50Ms             Figure `json:"read_p50_ms"`
-	ReadP99Ms             Figure `json:"read_p99_ms"`
-
 	BlockCount          int    `json:"block_count"`
 	QueriesPerSecond    Figure `json:"queries_per_s"`
 	MeanQueriesPerBlock Figure `json:"mean_queries_per_block"`
@@ -73,11 +68,10 @@ func (i interval) computeRate(count uint64) Figure {
 }
 
 func (in *Input) computeWindow(source scenario.Window) Window {
-	span, samples := getSpan(source), in.selectTransactions(source)
+	span, samples := getSpan(source), in.selectSamples(source)
 	figures := Figures{FromSeconds: Figure(span.from.Seconds()), ToSeconds: Figure(span.to.Seconds())}
 	figures.Latency = samples.summarize()
 	in.addPeakFigures(source, &figures)
-	in.addReadFigures(span, &figures)
 	in.addBlockFigures(span, &figures)
 	in.addExternalFigures(span, &figures)
 	for _, count := range selectValues(in.Check.LeaderChanges, in.Start, span, convertCount) {

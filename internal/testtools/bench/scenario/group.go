@@ -26,6 +26,8 @@ type Group struct {
 	Count int `toml:"count"`
 	// Shuffled takes the range from a permutation of the validators, which the seed determines.
 	Shuffled bool `toml:"shuffled"`
+	// Unscaled keeps From, To and Count at any validator count.
+	Unscaled bool `toml:"unscaled"`
 }
 
 // ListMembers returns the indices of the nodes in the named group, in ascending order.
@@ -37,6 +39,12 @@ func (s *Scenario) ListMembers(groupName string) ([]int, error) {
 		return s.listPredefinedMembers(groupName)
 	}
 	scale := func(value int) int { return value * s.ValidatorCount / s.groupScale }
+	if group.Unscaled {
+		if err := group.validate(s.ValidatorCount); err != nil {
+			return nil, fmt.Errorf("unscaled group %q with %d validators: %w", groupName, s.ValidatorCount, err)
+		}
+		scale = func(value int) int { return value }
+	}
 	order := rand.New(rand.NewPCG(s.Seed, 0)).Perm(s.ValidatorCount)
 	if !group.Shuffled {
 		slices.Sort(order)

@@ -24,12 +24,23 @@ type Stream struct {
 	// KeyCount, unless 0, is the number of accounts that send for this stream and for no other.
 	// The streams with 0 share the remaining accounts.
 	KeyCount int `toml:"keys"`
+	// Wallet, unless empty, is the library whose requests the stream's accounts make. It needs KeyCount.
+	Wallet WalletLibrary `toml:"wallet"`
 	// Changes holds the keys of Load that differ from newStreamLoad. They apply until the first of Phases.
 	Changes map[string]any `toml:"load"`
 	Phases  []Phase        `toml:"phase"`
 
 	load Load
 }
+
+// WalletLibrary is a JavaScript library on its default settings.
+type WalletLibrary string
+
+// The wallet libraries.
+const (
+	Viem   WalletLibrary = "viem"
+	Ethers WalletLibrary = "ethers"
+)
 
 // Phase changes the load of a stream from At on.
 type Phase struct {
@@ -120,19 +131,35 @@ func (s *Scenario) resolveStreams() error {
 // resolvePhases stores the complete load in each element of stream.Phases.
 func (s *Scenario) resolvePhases(stream Stream) error {
 	load, earliest := stream.load, -s.WarmUp.Duration
-	if err := s.validateLoad(&load, stream.KeyCount); err != nil {
+	if err := cmp.Or(s.validateLoad(&load, stream.KeyCount), stream.validateWallet(&load)); err != nil {
 		return err
 	}
 	for index := range stream.Phases {
 		phase := &stream.Phases[index]
 		err := DecodeTable(phase.Changes, &load)
-		if err := cmp.Or(err, s.validateLoad(&load, stream.KeyCount),
+		if err := cmp.Or(err, s.validateLoad(&load, stream.KeyCount), stream.validateWallet(&load),
 			CheckRange("at", phase.At.Duration, earliest, s.Duration.Duration),
 			CheckRange("ramp", phase.Ramp.Duration, 0, s.Duration.Duration-phase.At.Duration),
 		); err != nil {
 			return fmt.Errorf("phase %d: %w", index, err)
 		}
 		phase.load, earliest = load, phase.At.Duration+phase.Ramp.Duration
+	}
+	return nil
+}
+
+// validateWallet refuses the keys of load that a wallet would ignore.
+func (s Stream) validateWallet(load *Load) error {
+	clients := load.Clients
+	switch {
+	case s.Wallet == "":
+		return nil
+	case s.Wallet != Viem && s.Wallet != Ethers:
+		return fmt.Errorf("wallet is %q, expected %q or %q", s.Wallet, Viem, Ethers)
+	case s.KeyCount == 0:
+		return fmt.Errorf("wallet is %q, but keys is 0: a wallet cannot share its nonces with other streams", s.Wallet)
+	case load.Fees != newDefaultLoad().Fees || clients.StockShare+clients.DuplicateShare+clients.InvalidShare > 0 || clients.RetryRefused || clients.DropRefused:
+		return fmt.Errorf("wallet is %q, which excludes load.fees and the keys stock_share, duplicate_share, invalid_share, retry_refused and drop_refused", s.Wallet)
 	}
 	return nil
 }
