@@ -70,6 +70,7 @@ func (f *Feed) updatePrice(ctx context.Context) error {
 	}
 	amount := big.NewInt(int64(math.Round(price * math.Pow10(lend.TokenDecimals))))
 	if _, err := f.Client.SetPrice(ctx, amount); err != nil {
+		f.reportTime = time.Time{} // The transaction may have executed, so the next round reports whatever the price is.
 		return fmt.Errorf("report the price: %w", err)
 	}
 	f.reportedPrice, f.reportTime = price, time.Now()

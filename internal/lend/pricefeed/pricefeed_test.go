@@ -1,6 +1,8 @@
 package pricefeed
 
 import (
+	"context"
+	"crypto/ecdsa"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -10,8 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
@@ -29,11 +33,23 @@ func startSource(t *testing.T) (Source, func(string)) {
 	return source, func(text string) { value.Store(text) }
 }
 
+// newFeed deploys a contract, and returns its feed without sources.
+func newFeed(t *testing.T, node lend.Node, key *ecdsa.PrivateKey) *Feed {
+	deployment, err := lend.Deploy(t.Context(), node, key, lend.NewParameters(lendtest.DeriveKeys(1).Set, bitcoin.Regtest))
+	require.NoError(t, err)
+	return &Feed{Client: lend.NewClient(node, deployment, key), Deviation: 0.01, Heartbeat: 10 * time.Minute, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func requirePrice(t *testing.T, feed *Feed, expected string) {
+	t.Helper()
+	price, err := feed.Client.GetPrice(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, lend.FormatDecimal(price.Price, lend.TokenDecimals))
+}
+
 func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 	node, ctx := lendtest.NewNode(t), t.Context()
-	deployment, err := lend.Deploy(ctx, node, node.Accounts[0].Key, lend.NewParameters(lendtest.DeriveKeys(1).Set, bitcoin.Regtest))
-	require.NoError(t, err)
-	feed := &Feed{Client: lend.NewClient(node, deployment, node.Accounts[0].Key), Deviation: 0.01, Heartbeat: 10 * time.Minute, Logger: slog.New(slog.DiscardHandler)}
+	feed := newFeed(t, node, node.Accounts[0].Key)
 	var setters []func(string)
 	for range 3 {
 		source, setValue := startSource(t)
@@ -44,9 +60,7 @@ func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 			setters[index](value)
 		}
 		report, roundErr := feed.RunRound(ctx)
-		price, err := feed.Client.GetPrice(ctx)
-		require.NoError(t, err)
-		require.Equal(t, expectedPrice, lend.FormatDecimal(price.Price, lend.TokenDecimals))
+		requirePrice(t, feed, expectedPrice)
 		return report.Problems, roundErr
 	}
 	requireHealthyRound := func(expectedPrice string, values ...string) {
@@ -59,7 +73,7 @@ func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 	requireHealthyRound("48500", "48500", "null", "48600")
 	feed.reportTime = feed.reportTime.Add(-feed.Heartbeat)
 	requireHealthyRound("48501", "48501")
-	_, err = runRound("48501", "10", "10")
+	_, err := runRound("48501", "10", "10")
 	require.True(t, lend.IsRevert(err, "PriceChangeTooLarge"))
 
 	node.AdvanceTime(2 * time.Hour)
@@ -76,6 +90,44 @@ func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, feeRate)
 	}
+}
+
+// receiptLosingNode executes each transaction, and returns an error instead of its receipt while losesReceipts is set.
+type receiptLosingNode struct {
+	*lendtest.Node
+	losesReceipts bool
+}
+
+func (n *receiptLosingNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
+	receipt, err := n.Node.SendTransactionVerified(ctx, transaction)
+	if n.losesReceipts {
+		return nil, client.ErrOutcomeUnknown
+	}
+	return receipt, err
+}
+
+func TestFeedReportsAgainAfterAnUnknownOutcome(t *testing.T) {
+	node := &receiptLosingNode{Node: lendtest.NewNode(t)}
+	feed := newFeed(t, node, node.Accounts[0].Key)
+	source, setValue := startSource(t)
+	feed.PriceSources = []Source{source}
+	for index, value := range []string{"49000", "30000", "49000"} {
+		setValue(value)
+		node.losesReceipts = index == 1
+		_, err := feed.RunRound(t.Context())
+		require.Equal(t, node.losesReceipts, err != nil)
+		requirePrice(t, feed, value)
+	}
+}
+
+func TestTextAfterTheDocumentIsAnError(t *testing.T) {
+	for _, body := range []string{"50,000.12", "50 000", "404 page not found", strings.Repeat(" ", maxBodyBytes-2) + "50000"} {
+		_, err := Source{}.decodeValue(strings.NewReader(body))
+		require.ErrorContains(t, err, "expected JSON", "body %.20q", body)
+	}
+	value, err := Source{}.decodeValue(strings.NewReader(" 50000.12\r\n"))
+	require.NoError(t, err)
+	require.Equal(t, 50000.12, value)
 }
 
 func TestErrorOfASourceOmitsItsQuery(t *testing.T) {

@@ -54,13 +54,18 @@ func (s Source) fetchValue(ctx context.Context) (float64, error) {
 	if response.StatusCode != http.StatusOK {
 		return 0, fmt.Errorf("the HTTP status is %d, expected 200", response.StatusCode)
 	}
-	return s.decodeValue(io.LimitReader(response.Body, maxBodyBytes))
+	return s.decodeValue(response.Body)
 }
 
 // decodeValue accepts a JSON number, or a string that holds one.
 func (s Source) decodeValue(body io.Reader) (float64, error) {
 	var element any
-	if err := json.NewDecoder(body).Decode(&element); err != nil {
+	// A json.Decoder would ignore what follows the first value, and so read 50,000 as 50.
+	document, err := io.ReadAll(http.MaxBytesReader(nil, io.NopCloser(body), maxBodyBytes))
+	if err == nil {
+		err = json.Unmarshal(document, &element)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("expected JSON of at most %d bytes: %w", maxBodyBytes, err)
 	}
 	for _, key := range s.path {
