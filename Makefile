@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts
+.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts sdk test-sdk
 
 # With this flag blst selects its instructions at run time. Without it, the programs need a processor with ADX.
 build dist: export CGO_CFLAGS := $(shell go env CGO_CFLAGS) -D__BLST_PORTABLE__
@@ -26,8 +26,8 @@ dist:
 	rm -r dist/$(DIST_NAME)
 
 # The tutorial's test runs among these files.
-dist-files:
-	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src -t "$(DIST_DIRECTORY)"
+dist-files: sdk
+	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src sdk/package.json sdk/dist -t "$(DIST_DIRECTORY)"
 
 test:
 	go test -race -timeout 30m $$(go list ./... | grep -v /test/)
@@ -60,6 +60,14 @@ experiments:
 # The targets that depend on node_modules need Node.js 20.
 contracts: node_modules
 	go generate ./contracts
+
+# `npm pack ./sdk` then makes the package.
+sdk: node_modules
+	rm -rf sdk/dist
+	node_modules/.bin/tsc -p sdk/tsconfig.build.json
+
+test-sdk: node_modules
+	node --import tsx --test --test-reporter=spec sdk/test/*.test.ts
 
 lint-contracts: node_modules
 	npm run lint-contracts

@@ -5,6 +5,7 @@ import typescript from "typescript-eslint";
 const htmlSinks = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 
 export default defineConfig(
+  { ignores: ["sdk/dist", "**/*.gen.*"] },
   js.configs.recommended,
   {
     rules: {

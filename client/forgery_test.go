@@ -32,6 +32,7 @@ func (n *fakeNode) requireRejected(t *testing.T, c *client.Client, proof *receip
 		require.ErrorIs(t, err, client.ErrInvalidProof)
 		require.ErrorContains(t, err, expectedCause)
 	}
+	prooftest.Vector{TransactionHash: n.block.Transactions[targetIndex].Hash(), Proof: proof.Encode(), ExpectedCause: expectedCause}.Export(t, n.Network)
 }
 
 func TestForgedReceiptFieldIsRejected(t *testing.T) {

@@ -1,4 +1,4 @@
-// Command generate compiles the Solidity sources and writes their Go bindings. It runs in the
+// Command generate compiles the Solidity sources and writes their Go bindings and the SDK's ABIs. It runs in the
 // contracts directory, after "npm ci" in the repository root.
 package main
 
@@ -52,15 +52,17 @@ func main() {
 }
 
 func generateBindings() error {
+	abiByContract := make(map[string]string)
 	for _, binding := range bindings {
-		if err := binding.writeFile(); err != nil {
+		if err := binding.writeFile(abiByContract); err != nil {
 			return fmt.Errorf("%s: %w", binding.outputPath, err)
 		}
 	}
-	return nil
+	return writeTypeScriptABIs(abiByContract)
 }
 
-func (b binding) writeFile() error {
+// writeFile also adds the JSON ABI of each contract to abiByContract.
+func (b binding) writeFile(abiByContract map[string]string) error {
 	artifacts, err := compileSources(b.sourcePaths, b.optimizerRuns)
 	if err != nil {
 		return err
@@ -78,6 +80,9 @@ func (b binding) writeFile() error {
 	}
 	if err := mergeModuleABIs(names, abis); err != nil {
 		return err
+	}
+	for index, name := range names {
+		abiByContract[name] = abis[index]
 	}
 	code, err := abigen.BindV2(names, abis, bytecodes, b.packageName, nil, nil)
 	if err != nil {
