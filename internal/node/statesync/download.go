@@ -50,9 +50,14 @@ func (s *Syncer) hasChunks(id snapshotID) bool {
 	return err == nil
 }
 
-func (s *Syncer) removeChunks(kind dataKind) error {
-	names, err := fs.Glob(os.DirFS(s.config.Directory), kind.String()+"-*")
-	for _, name := range names {
+// listChunkDirectories returns names in Config.Directory.
+func (s *Syncer) listChunkDirectories(kind dataKind) []string {
+	names, _ := fs.Glob(os.DirFS(s.config.Directory), kind.String()+"-*") // Glob fails only for a malformed pattern.
+	return names
+}
+
+func (s *Syncer) removeChunks(kind dataKind) (err error) {
+	for _, name := range s.listChunkDirectories(kind) {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(s.config.Directory, name)))
 	}
 	return err

@@ -23,6 +23,8 @@ import (
 )
 
 const (
+	// MinSnapshotLag is the number of blocks by which a node must be behind to install a snapshot.
+	MinSnapshotLag = snapshotInterval
 	// searchTimeout is the time after which another height is requested.
 	searchTimeout = 2 * time.Minute
 	// builderTimeout is the time without a certified manifest after which every validator is asked to build it.
@@ -203,6 +205,8 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 	set := s.config.Network.ValidatorSet
 	signatures := quorum.NewPool[snapshotID](set, maxHeldSnapshots)
 	builders := s.selectBuilders(current.buildHeight)
+	// Other validators may have built the interrupted snapshot, so the first certificate does not end that poll.
+	isInterrupted := len(s.listChunkDirectories(current.part.getKind())) > 0
 	getRequest := func(peer quorum.ValidatorIndex) any {
 		if slices.Contains(builders, peer) {
 			return offerRequest{current.part, current.buildHeight}
@@ -225,7 +229,7 @@ func (s *Syncer) pollOffers(ctx context.Context, current search) (result pollRes
 				result.certified = &held.ID
 			}
 		}
-		if result.certified != nil {
+		if result.certified != nil && (!isInterrupted || s.hasChunks(*result.certified)) {
 			break
 		}
 	}
