@@ -35,6 +35,13 @@ var maxFailedTermCount = flag.Int("max-failed-terms", 5, "number of terms with a
 
 var provenFaultPattern = regexp.MustCompile("signed conflicting votes|rejected a proposal")
 
+type liarRole int
+
+const (
+	roleVoter liarRole = iota
+	roleLeader
+)
+
 type lieCase struct {
 	lies         string
 	checkOutcome func(*lyingNetwork)
@@ -130,19 +137,42 @@ func (n *lyingNetwork) checkCase(c lieCase) {
 	})
 }
 
-// pauseLeadersUntilLiarLeads returns the liar's term, which cannot end while an honest validator is paused unless the liar complains too.
-func (n *lyingNetwork) pauseLeadersUntilLiarLeads() uint64 {
+// assignLiarRole pauses leaders until the liar has role, and returns that term.
+// The liar's term cannot end while an honest validator is paused, unless the liar complains too.
+func (n *lyingNetwork) assignLiarRole(role liarRole) uint64 {
 	status := n.getStatus()
-	for *status.Leader != n.liarIndex {
-		leader, term := *status.Leader, status.Term
-		witness := n.honest[slices.IndexFunc(n.honest, func(node *client.Client) bool { return node != n.nodes[leader] })]
-		require.NoError(n.t, syscall.Kill(n.childPIDs[leader], syscall.SIGSTOP))
-		func() {
-			defer func() { require.NoError(n.t, syscall.Kill(n.childPIDs[leader], syscall.SIGCONT)) }()
-			status = waitForStatus(n.t, witness, func(status pinapi.NodeStatus) bool { return status.Term > term })
-		}()
+	for (*status.Leader == n.liarIndex) != (role == roleLeader) {
+		status = n.pauseLeader(*status.Leader, status.Term)
 	}
 	return status.Term
+}
+
+// pauseLeader suspends the validator at index until another has left term, and returns the status of that one.
+func (n *lyingNetwork) pauseLeader(index int, term uint64) pinapi.NodeStatus {
+	pid := n.childPIDs[index]
+	if index == n.liarIndex {
+		pid = n.process.PID()
+	}
+	witness := n.honest[slices.IndexFunc(n.honest, func(node *client.Client) bool { return node != n.nodes[index] })]
+	require.NoError(n.t, syscall.Kill(pid, syscall.SIGSTOP))
+	defer func() { require.NoError(n.t, syscall.Kill(pid, syscall.SIGCONT)) }()
+	return waitForStatus(n.t, witness, func(status pinapi.NodeStatus) bool { return status.Term > term })
+}
+
+// transferInRoleUntil is transferUntil for a condition that needs the liar in role. A timeout can
+// end any term, so it assigns role again after each keptTermDuration without the condition.
+func (n *lyingNetwork) transferInRoleUntil(description string, role liarRole, condition func() bool) {
+	assignmentTime := time.Now()
+	n.transferUntil(description, func() bool {
+		if condition() {
+			return true
+		}
+		if time.Since(assignmentTime) > keptTermDuration {
+			n.assignLiarRole(role)
+			assignmentTime = time.Now()
+		}
+		return false
+	})
 }
 
 func (n *lyingNetwork) getStatus() pinapi.NodeStatus {
@@ -209,7 +239,7 @@ func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 				n.restartLiar()
 			}
 			hasLed = true
-			term := n.pauseLeadersUntilLiarLeads()
+			term := n.assignLiarRole(roleLeader)
 			n.measureTransfers("the end of the liar's term", func() bool { return n.getStatus().Term > term })
 			return slices.ContainsFunc(n.listEndCauses(term), func(cause consensus.Cause) bool { return slices.Contains(expectedCauses, cause) })
 		})
@@ -218,7 +248,7 @@ func expectTermEnd(expectedCauses ...consensus.Cause) func(*lyingNetwork) {
 
 func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
 	n.checkMostTerms("continued", 1, func() bool {
-		term := n.pauseLeadersUntilLiarLeads()
+		term := n.assignLiarRole(roleLeader)
 		shortestLatency := n.transferForTerm()
 		if n.getStatus().Term != term {
 			n.listEndCauses(term)
@@ -232,7 +262,7 @@ func checkDelayingLeaderKeepsItsTerm(n *lyingNetwork) {
 // checkReceiptsInLiarTerm is for lies under which the speed of the machine decides whether the term ends.
 func checkReceiptsInLiarTerm(n *lyingNetwork) {
 	n.checkMostTerms("had a lie", 1, func() bool {
-		term := n.pauseLeadersUntilLiarLeads()
+		term := n.assignLiarRole(roleLeader)
 		n.transferForTerm()
 		n.listEndCauses(term)
 		return n.hasTold(n.lies[0])
@@ -241,10 +271,10 @@ func checkReceiptsInLiarTerm(n *lyingNetwork) {
 
 func checkHonestLeaderKeepsItsTerm(n *lyingNetwork) {
 	n.checkMostTerms("continued", 2, func() bool {
-		start := waitForStatus(n.t, n.honest[0], func(status pinapi.NodeStatus) bool { return hasLeader(status) && *status.Leader != n.liarIndex })
+		term := n.assignLiarRole(roleVoter)
 		n.transferForTerm()
-		require.NotContains(n.t, n.listEndCauses(start.Term), consensus.CauseTransaction)
-		return n.getStatus().Term == start.Term
+		require.NotContains(n.t, n.listEndCauses(term), consensus.CauseTransaction)
+		return n.getStatus().Term == term
 	})
 }
 
@@ -259,7 +289,7 @@ func checkWithheldBatchesAreExecuted(n *lyingNetwork) {
 		return nonce
 	}
 	firstNonce := readNonce()
-	n.transferUntil("the execution of a withheld transaction", func() bool { return readNonce() > firstNonce })
+	n.transferInRoleUntil("the execution of a withheld transaction", roleVoter, func() bool { return readNonce() > firstNonce })
 }
 
 // checkMultiClientGetsReceipts uses new clients until one has selected the liar as its entry node.
@@ -269,6 +299,7 @@ func checkMultiClientGetsReceipts(n *lyingNetwork) {
 	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
 	defer cancel()
 	for !n.hasTold(n.lies[0]) {
+		n.assignLiarRole(roleVoter) // A leader forwards nothing, so it has nothing to drop.
 		nodes, err := client.NewMultiClient([]string{urls[n.liarIndex], urls[(n.liarIndex+1)%len(urls)]}, n.honest[0].Verifier(), 1)
 		require.NoError(n.t, err)
 		start := time.Now()

@@ -152,7 +152,11 @@ func (n *lyingNetwork) hasTold(lie string) bool {
 
 func (n *lyingNetwork) waitForEvidence() {
 	for _, lie := range n.lies {
-		n.transferUntil("evidence of "+lie, func() bool { return n.hasTold(lie) })
+		role := roleVoter
+		if liar.IsLeaderLie(lie) {
+			role = roleLeader
+		}
+		n.transferInRoleUntil("evidence of "+lie, role, func() bool { return n.hasTold(lie) })
 	}
 }
 

@@ -46,7 +46,7 @@ func TestHonestValidatorsRejectEveryVariantOfAnInvalidPayload(t *testing.T) {
 		require.NoError(t, err)
 		return activities[liarIndex].ProposedHeight
 	}
-	n.waitForEvidence()
+	n.transferUntil("an invalid payload", func() bool { return n.hasTold("invalid_payloads") })
 	lastHonestHeight := getProposedHeight()
 	for _, pattern := range []string{
 		`header is \{RulesVersion:5 `, `more than one value`, `transaction 0 has no gas limit`, `does not exceed the parent's timestamp`,
