@@ -82,6 +82,16 @@ func TestReorgHasExactDepth(t *testing.T) {
 	}
 }
 
+func TestReorgGrowsToRemoveAHeight(t *testing.T) {
+	t.Parallel()
+	cluster := startTestCluster(t, HistoryConfig{UnspentOutputCount: 100})
+	tip := cluster.mineBlocks(10)
+	grown := cluster.injectReorg(ReorgRequest{Depth: 2, RemovedHeight: tip.Height - 4})
+	require.Equal(t, tip.Height-5, grown.ForkPoint.Height)
+	unchanged := cluster.injectReorg(ReorgRequest{Depth: 2, RemovedHeight: grown.NewTip.Height})
+	require.Equal(t, grown.NewTip.Height-2, unchanged.ForkPoint.Height)
+}
+
 func TestReorgToGenesis(t *testing.T) {
 	t.Parallel()
 	cluster := startTestCluster(t, HistoryConfig{UnspentOutputCount: 100, Payments: newPayments(5, 1000)})

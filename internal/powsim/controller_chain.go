@@ -32,6 +32,8 @@ type ReorgRequest struct {
 	// DropOrphaned selects the submitted transactions of the removed blocks to discard; they can be
 	// submitted again. The new branch includes the others, from its first block on.
 	DropOrphaned ledger.Class `json:"drop_orphaned"`
+	// RemovedHeight, unless 0, makes Controller.Reorg raise Depth until the block at that height is removed.
+	RemovedHeight bitcoin.Height `json:"-"`
 }
 
 // ReorgResult describes a completed reorg. OldTip.Height - ForkPoint.Height is the requested depth.
@@ -73,6 +75,9 @@ func (c *Controller) MineInGroup(ctx context.Context, group, count int) (tip bit
 // replacement needs a retarget at another position, it first extends the chain.
 func (c *Controller) Reorg(ctx context.Context, request ReorgRequest) (result ReorgResult, err error) {
 	err = c.runOnCommonTip(ctx, func(tip bitcoin.BlockRef) error {
+		if request.RemovedHeight > 0 {
+			request.Depth = max(request.Depth, int(tip.Height)-int(request.RemovedHeight)+1)
+		}
 		if err := cmp.Or(
 			checkRange("depth", request.Depth, 1, int(tip.Height)),
 			checkRange("replacement length", request.ReplacementLength, 0, maxBlocksPerRequest),

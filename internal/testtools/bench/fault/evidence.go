@@ -14,21 +14,24 @@ type Evidence map[string]int
 
 // docs/scenarios.md defines the counts.
 const (
-	unreachableCount  = "unreachable_count"
-	restartedCount    = "restarted_count"
-	recoveredCount    = "recovered_count"
-	skewedCount       = "skewed_count"
-	liarCount         = "liar_count"
-	leaderCount       = "leader_count"
-	handoverCount     = "handover_count"
-	lostByteCount     = "lost_byte_count"
-	stalledCount      = "stalled_count"
-	slowedCount       = "slowed_count"
-	delayedSyncCount  = "delayed_sync_count"
-	suspendedMs       = "suspended_ms"
-	impairedByteCount = "impaired_byte_count"
-	switchedCount     = "switched_count"
-	newKeyCount       = "new_key_count"
+	unreachableCount    = "unreachable_count"
+	restartedCount      = "restarted_count"
+	recoveredCount      = "recovered_count"
+	skewedCount         = "skewed_count"
+	liarCount           = "liar_count"
+	leaderCount         = "leader_count"
+	handoverCount       = "handover_count"
+	replacedLeaderCount = "replaced_leader_count"
+	lostByteCount       = "lost_byte_count"
+	stalledCount        = "stalled_count"
+	slowedCount         = "slowed_count"
+	delayedSyncCount    = "delayed_sync_count"
+	suspendedMs         = "suspended_ms"
+	redirectionCount    = "redirection_count"
+	extensionMs         = "extension_ms"
+	impairedByteCount   = "impaired_byte_count"
+	switchedCount       = "switched_count"
+	newKeyCount         = "new_key_count"
 
 	missedBlockCount     = "missed_block_count"
 	earlyVoterCount      = "early_voter_count"
@@ -80,7 +83,8 @@ var evidenceNames = []string{
 	removedBlockCount, removedTransactionCount, orphanedAnchorCount, orphanedDeepAnchorCount, orphanedCreditCount, replacedPaymentCount,
 	pinnedBranchCount, reorgEventCount, deepEventCount, heldBranchCount, ownBranchCount, foreignBranchCount, localBlockCount, pinAdvance,
 	withheldBlockCount, requesterCount, followerCount, minedBlockCount, excludedAnchorCount, spentDepositCount,
-	switchedCount, newKeyCount, leaderCount, handoverCount, sentCount, acceptedCount, refusedCount, executedCount, slowedCount, delayedSyncCount, suspendedMs,
+	switchedCount, newKeyCount, leaderCount, handoverCount, replacedLeaderCount, redirectionCount, extensionMs,
+	sentCount, acceptedCount, refusedCount, executedCount, slowedCount, delayedSyncCount, suspendedMs,
 }
 
 func (e Evidence) checkNames() error {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/client"
@@ -91,6 +92,8 @@ func (i *Injector) findLocalValidator(index int) *supervisor.Validator {
 	return nil
 }
 
+func (i *Injector) isSingleHost() bool { return i.DownloadPublicFile == nil }
+
 // Close stops the proxy.
 func (i *Injector) Close() { i.proxy.Close() }
 
@@ -123,6 +126,9 @@ type faultRun struct {
 	*Injector
 	*Fault
 	clock load.Clock
+	// waitOnce makes the validators of a lie share one call of waitForLies.
+	waitOnce       sync.Once
+	isHandoverDone atomic.Bool
 
 	mutex       sync.Mutex
 	observation *Observation
@@ -133,7 +139,10 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	defer background.Wait()
 	isCoordinator := r.Simulator != nil
 	if r.handover != nil && len(r.Validators) > 0 {
-		background.Go(func() { r.addError(cmp.Or(r.passLeadership(ctx), r.repeatHandover(ctx))) })
+		background.Go(func() {
+			r.addError(cmp.Or(r.passLeadership(ctx), r.repeatHandover(ctx)))
+			r.isHandoverDone.Store(true)
+		})
 	}
 	if r.LeaderCount > 0 {
 		r.addError(r.targetLeaders(ctx))

@@ -95,23 +95,31 @@ func (r *faultRun) fetchLeaders(ctx context.Context) (leaders []int, err error) 
 }
 
 // targetLeaders selects the leaders of a process action, and on the coordinator counts them, as late as possible:
-// a term that ends between the selection and the fault makes the fault miss its leader. A single host needs no advance.
+// a term that ends between the selection and the fault makes the fault miss its leader. A single host needs no advance,
+// and selects again if the order has changed before the count.
 func (r *faultRun) targetLeaders(ctx context.Context) error {
-	advance := selectionAdvance
-	if _, isProcessAction := r.action.(processAction); isProcessAction {
-		if isSingleHost := r.DownloadPublicFile == nil; isSingleHost {
-			advance = 0
+	_, isProcessAction := r.action.(processAction)
+	advance, canRepeat := selectionAdvance, isProcessAction && r.isSingleHost()
+	if canRepeat {
+		advance = 0
+	}
+	for {
+		if isProcessAction {
+			r.clock.WaitUntil(ctx, r.At.Duration-advance)
+			if err := r.selectLeaders(ctx); err != nil {
+				return err
+			}
 		}
-		r.clock.WaitUntil(ctx, r.At.Duration-advance)
-		if err := r.selectLeaders(ctx); err != nil {
+		if r.Simulator == nil {
+			return nil
+		}
+		r.clock.WaitUntil(ctx, r.At.Duration-advance/2)
+		count, err := r.countLeaders(ctx)
+		if err != nil || count == r.LeaderCount || !canRepeat || r.clock.GetOffset() >= r.getEnd() {
+			r.addEvidence(leaderCount, count)
 			return err
 		}
 	}
-	if r.Simulator == nil {
-		return nil
-	}
-	r.clock.WaitUntil(ctx, r.At.Duration-advance/2)
-	return r.countLeaders(ctx)
 }
 
 // selectLeaders replaces the last other members of the fault with the leaders.
@@ -128,11 +136,13 @@ func (r *faultRun) selectLeaders(ctx context.Context) error {
 	return nil
 }
 
-// countLeaders observes, just before the fault, whether its validators still include the leaders.
-func (r *faultRun) countLeaders(ctx context.Context) error {
+// countLeaders returns how many of the first LeaderCount leaders the validators of the fault include.
+func (r *faultRun) countLeaders(ctx context.Context) (count int, err error) {
 	leaders, err := r.fetchLeaders(ctx)
 	for position := range r.LeaderCount {
-		r.countIf(leaderCount, err == nil && (leaders == nil || position < len(leaders) && slices.Contains(r.listValidators(), leaders[position])))
+		if err == nil && (leaders == nil || position < len(leaders) && slices.Contains(r.listValidators(), leaders[position])) {
+			count++
+		}
 	}
-	return err
+	return count, err
 }

@@ -59,13 +59,15 @@ func (a *lie) applyToProcess(ctx context.Context, run *faultRun, validator *supe
 		validator.Spec.Command = command
 		return restartValidator(validator, func() error { return controller.SetLies(lies) })
 	}
-	if err := cmp.Or(liar.RemoveEvidence(validator.ConfigPath), setLies(a.Lies, controller.BuildCommand(run.executable)), run.waitForEnd(ctx)); err != nil {
+	if err := cmp.Or(liar.RemoveEvidence(validator.ConfigPath), setLies(a.Lies, controller.BuildCommand(run.executable))); err != nil {
 		return err
 	}
-	if err := setLies(nil, previousCommand); err != nil {
+	run.waitOnce.Do(func() { run.addError(run.waitForLies(ctx, a.Lies)) })
+	end := run.clock.GetOffset()
+	if err := cmp.Or(ctx.Err(), setLies(nil, previousCommand)); err != nil {
 		return err
 	}
-	run.clock.WaitUntil(ctx, run.getEnd()+liar.SwitchDelay)
+	run.clock.WaitUntil(ctx, end+liar.SwitchDelay)
 	counts, err := liar.ReadEvidence(validator.ConfigPath)
 	hasLied := false
 	for name, count := range counts {

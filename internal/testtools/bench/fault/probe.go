@@ -19,6 +19,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// probeTimeout bounds one request for a status. It is shorter than minDuration.
 	probeTimeout = 1500 * time.Millisecond
+	// collectTimeout allows a stalled host several requests for a status.
+	collectTimeout = 3 * probeTimeout
 	// queryTimeout bounds one attempt of queryNetwork.
 	queryTimeout = 20 * time.Second
 )
@@ -61,14 +63,16 @@ func (i *Injector) waitForStatus(ctx context.Context, index int, condition func(
 	return status, err
 }
 
-// collectStatuses polls each unaffected validator once, and returns the answers by index.
+// collectStatuses returns the status of each unaffected validator that answers within collectTimeout, by index.
 func (r *faultRun) collectStatuses(ctx context.Context) map[int]pinapi.NodeStatus {
+	ctx, cancel := context.WithTimeout(ctx, collectTimeout)
+	defer cancel()
 	statuses := make(map[int]pinapi.NodeStatus)
 	var mutex sync.Mutex
 	var polls sync.WaitGroup
 	for _, index := range r.Schedule.listUnaffected(r.clock.GetOffset()) {
 		polls.Go(func() {
-			if status, err := r.getStatus(ctx, index); err == nil {
+			if status, err := r.waitForStatus(ctx, index, acceptAnyStatus); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				statuses[index] = status

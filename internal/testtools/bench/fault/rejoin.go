@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
@@ -82,6 +83,9 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
 		return err
 	}
+	if err := a.extendAbsence(ctx, run, stopped); err != nil {
+		return err
+	}
 	validator.Config.Sync.Route = a.Route
 	defer func() { validator.Config.Sync.Route = statesync.RouteAuto }()
 	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now()}
@@ -94,6 +98,28 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 		defer run.writeRecord(record.EffectCorruption, record.Now(), validator.Index)
 	}
 	return observer.observeCatchUp(ctx)
+}
+
+// extendAbsence keeps a validator down until it has missed the blocks that its route and missed_block_count need.
+func (a *rejoin) extendAbsence(ctx context.Context, run *faultRun, stopped pinapi.NodeStatus) error {
+	var minLocalHeight uint64
+	if a.Route == statesync.RouteSnapshot {
+		minLocalHeight = statesync.MinSnapshotLag
+		if a.Disk != diskEmpty && a.Disk != diskBeforeAbsence {
+			minLocalHeight += stopped.OrderedHeight
+		}
+	}
+	if minLocalHeight == 0 && run.Min[missedBlockCount] == 0 {
+		return nil
+	}
+	checkAbsence := func(_ context.Context, _ *client.Client, status pinapi.NodeStatus) error {
+		missedCount := (int(status.ObserverTip.Height) - int(stopped.ObserverTip.Height)) * len(run.validators)
+		if status.OrderedHeight < minLocalHeight || max(missedCount, 0) < run.Min[missedBlockCount] {
+			return errors.New("the absence is too short")
+		}
+		return nil
+	}
+	return run.runExtension(ctx, func(ctx context.Context) error { return run.queryNetwork(ctx, checkAbsence) })
 }
 
 // stopValidator returns the last status of validator.

@@ -148,10 +148,11 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	if network.CertifiedHeight > o.previous.CertifiedHeight {
 		o.previous = network
 	}
-	o.sendQuery(ctx, network)
+	// A download can end during the query.
 	if o.keys.Interrupt && !o.isInterrupted && o.isInterruptDue(own) {
 		return o.interruptCatchUp(ctx, own.Sync)
 	}
+	o.sendQuery(ctx, network)
 	return nil
 }
 

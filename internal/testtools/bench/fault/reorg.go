@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -43,7 +42,7 @@ const (
 	replaced orphanPolicy = "replace"
 )
 
-// reorg replaces the last Depth blocks. If the fault has a duration, the old branch returns at its end.
+// reorg replaces the last Depth blocks, or more: see findRemovedHeight. If the fault has a duration, the old branch returns at its end.
 type reorg struct {
 	Depth int `toml:"depth"`
 	// FromPinAt, unless nil, counts Depth from the pin that the network had at that time of the run, and not from
@@ -78,13 +77,9 @@ func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	if a.Anchors == dropped {
 		request.DropOrphaned |= ledger.Anchors
 	}
-	replaceBranch := func() (powsim.ReorgResult, error) {
-		if a.FromPinAt != nil {
-			distance, err := run.countBlocksAbovePin(ctx, run.clock.Start.Add(a.FromPinAt.Duration))
-			if err != nil {
-				return powsim.ReorgResult{}, err
-			}
-			request.Depth += distance
+	replaceBranch := func() (_ powsim.ReorgResult, err error) {
+		if request.RemovedHeight, err = a.findRemovedHeight(ctx, run); err != nil {
+			return powsim.ReorgResult{}, err
 		}
 		return run.Simulator.Reorg(ctx, request)
 	}
@@ -95,33 +90,6 @@ func (a *reorg) applyOnCoordinator(ctx context.Context, run *faultRun) error {
 	restoreBranch := func() (powsim.ReorgResult, error) { return run.Simulator.RestoreBranch(ctx, result.OldTip.Hash) }
 	_, err = run.observeReorg(ctx, restoreBranch, remined)
 	return err
-}
-
-// countBlocksAbovePin returns the distance from the simulator's tip to the pin of the last local block before limit.
-func (r *faultRun) countBlocksAbovePin(ctx context.Context, limit time.Time) (int, error) {
-	var pin pinapi.Pin
-	err := r.queryNetwork(ctx, func(ctx context.Context, node *client.Client, status pinapi.NodeStatus) error {
-		for end := status.CertifiedHeight + 1; end > 0; {
-			count := min(end, listPageLength)
-			end -= count
-			blocks, err := node.GetBlockSummaries(ctx, end, count)
-			if err != nil {
-				return err
-			}
-			for _, block := range slices.Backward(blocks) {
-				pin = block.Pin
-				if int64(block.TimestampMs) < limit.UnixMilli() {
-					return nil
-				}
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return 0, err
-	}
-	simulator, err := r.Simulator.GetStatus(ctx)
-	return max(0, int(simulator.Tip.Height)-int(pin.Height)), err
 }
 
 // observeReorg counts what the local chain records from before inject until the pin has followed.
@@ -186,19 +154,13 @@ func (r *faultRun) readOrphanedBranch(ctx context.Context, result powsim.ReorgRe
 		return nil, err
 	}
 	for _, header := range headers {
-		block, err := r.Simulator.GetBlock(ctx, header.BlockHash())
-		if err != nil {
-			return nil, err
-		}
-		var raw bytes.Buffer
-		_ = block.Serialize(&raw) // A bytes.Buffer cannot fail.
-		prefix, err := mining.ParsePrefix(raw.Bytes())
+		block, submitted, err := r.readBlock(ctx, header.BlockHash())
 		if err != nil {
 			return nil, err
 		}
 		orphaned.blockHashes[header.BlockHash()] = true
 		r.addEvidence(removedTransactionCount, len(block.Transactions))
-		for _, transaction := range prefix.Transactions[1:] {
+		for _, transaction := range submitted {
 			r.countIf(orphanedAnchorCount, ledger.Anchors.Contains(transaction))
 			if ledger.Payments.Contains(transaction) {
 				orphaned.payments = append(orphaned.payments, transaction)
@@ -207,6 +169,20 @@ func (r *faultRun) readOrphanedBranch(ctx context.Context, result powsim.ReorgRe
 	}
 	r.addEvidence(removedBlockCount, len(headers))
 	return orphaned, nil
+}
+
+// readBlock also returns the submitted transactions of the block, which exclude the background traffic.
+func (r *faultRun) readBlock(ctx context.Context, hash chainhash.Hash) (block *wire.MsgBlock, submitted []*btcutil.Tx, err error) {
+	if block, err = r.Simulator.GetBlock(ctx, hash); err != nil {
+		return nil, nil, err
+	}
+	var raw bytes.Buffer
+	_ = block.Serialize(&raw) // A bytes.Buffer cannot fail.
+	prefix, err := mining.ParsePrefix(raw.Bytes())
+	if err != nil {
+		return nil, nil, err
+	}
+	return block, prefix.Transactions[1:], nil
 }
 
 // replacePayments submits a copy of each payment with less change. The simulator refuses a copy that

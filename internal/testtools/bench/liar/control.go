@@ -13,6 +13,8 @@ type control struct {
 	Lies []string `json:"lies"`
 	// ResignedTerm is a term from which the validator resigns after its first block, as a lagging leader does.
 	ResignedTerm termID `json:"resigned_term"`
+	// RefusalSerial makes the validator refuse one request for an external block after each change, as at its rate limit.
+	RefusalSerial uint64 `json:"refusal_serial"`
 }
 
 type termID struct {
@@ -45,6 +47,11 @@ func (c *Controller) SetLies(lies []string) error {
 // ResignTerm has an effect only if the validator leads term of epoch.
 func (c *Controller) ResignTerm(epoch uint32, term uint64) error {
 	return c.updateControl(func() { c.control.ResignedTerm = termID{epoch, term} })
+}
+
+// RefuseNextBlockRequest makes the next validator that fetches an external block from this one ask others.
+func (c *Controller) RefuseNextBlockRequest() error {
+	return c.updateControl(func() { c.control.RefusalSerial++ })
 }
 
 func (c *Controller) updateControl(update func()) error {

@@ -10,9 +10,22 @@ var leaderLies = []string{
 	"withheld_payloads", "withheld_proposals", "withheld_shards",
 }
 
+// IsLeaderLie reports whether only a leader can tell the lie name.
+func IsLeaderLie(name string) bool { return slices.Contains(leaderLies, name) }
+
+// NeedsOtherLeader reports whether a leader cannot tell the lie name.
+func NeedsOtherLeader(name string) bool {
+	return slices.Contains([]string{"dropped_transactions", "false_complaints", "withheld_batches"}, name)
+}
+
+// IsReplyLie reports whether a validator can tell the lie name only if another requests data from it.
+func IsReplyLie(name string) bool {
+	return slices.Contains([]string{"corrupt_replies", "slow_replies", "stale_replies"}, name)
+}
+
 // NeedsLeadership reports whether a validator tells none of lies unless it leads.
 func NeedsLeadership(lies []string) bool {
-	return !slices.ContainsFunc(lies, func(name string) bool { return !slices.Contains(leaderLies, name) })
+	return !slices.ContainsFunc(lies, func(name string) bool { return !IsLeaderLie(name) })
 }
 
 // NeedsRestart reports whether one of lies changes the wiring of the node, and so cannot start or end while it runs.

@@ -26,6 +26,8 @@ const (
 	evidenceSaveInterval = 250 * time.Millisecond
 	// SwitchDelay covers the time in which a controlled validator ends its lies and saves their counts.
 	SwitchDelay = 10 * controlPollInterval
+	// EvidenceDelay covers the time from a lie until ReadEvidence counts it.
+	EvidenceDelay = 2 * evidenceSaveInterval
 )
 
 // installers maps the name of each lie to the function that adds it to a liar.
@@ -145,8 +147,16 @@ func (c Config) runLiar(ctx context.Context, nodeConfig node.Config, logger *slo
 	v := newValidator(nodeConfig, logger, file.counters)
 	applyControl := func() error {
 		next, err := c.readControl()
-		if v.resignedTerm.Store(next.ResignedTerm); err != nil || slices.Equal(next.Lies, current.Lies) {
+		if err != nil {
 			return err
+		}
+		v.resignedTerm.Store(next.ResignedTerm)
+		if next.RefusalSerial != current.RefusalSerial {
+			current.RefusalSerial = next.RefusalSerial
+			v.isRefusalDue.Store(true)
+		}
+		if slices.Equal(next.Lies, current.Lies) {
+			return nil
 		}
 		if NeedsRestart(current.Lies) || NeedsRestart(next.Lies) {
 			return fmt.Errorf("the change of the lies from %q to %q needs a restart", current.Lies, next.Lies)

@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -28,6 +29,7 @@ type validator struct {
 	logger       *slog.Logger
 	stopping     <-chan struct{}
 	resignedTerm watch.Value[termID]
+	isRefusalDue atomic.Bool
 	// unfilteredSends has the p2p.SendFunc of each p2p.ChannelID of the latest mesh.
 	unfilteredSends sync.Map
 
@@ -162,6 +164,9 @@ func (l *liar) applySendFilters(filters []sendFilter, send p2p.SendFunc, to quor
 func (v *validator) wrapService(config *p2p.ServiceConfig) {
 	serve := config.Serve
 	config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+		if config.ID == p2p.ChannelExternalBlock && v.isRefusalDue.Swap(false) {
+			return nil, errkind.Unavailablef("the control file requires a refusal")
+		}
 		reply, err := serve(from, request)
 		for _, filter := range v.active.Load().replyFilters {
 			reply, err = filter(reply, config.MaxReplyBytes), nil // A refusal becomes an empty reply.
