@@ -4,9 +4,7 @@ package e2e
 import (
 	"bufio"
 	"context"
-	"fmt"
 	"io"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -22,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/testtools/corepool"
+	"github.com/pinchain/pinchain/internal/testtools/programtest"
 )
 
 const (
@@ -37,17 +36,7 @@ const (
 // binaryDirectory holds the programs that TestMain builds.
 var binaryDirectory string
 
-func TestMain(m *testing.M) {
-	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "pinchain-e2e-"); err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(binaryDirectory) }()
-	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../cmd/...").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("go build: %v\n%s", err, output))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { programtest.RunWithPrograms(m, &binaryDirectory) }
 
 func runInParallel(t *testing.T) { corepool.RunInParallel(t, coresPerNetwork, 0) }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/report"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 	"github.com/pinchain/pinchain/internal/testtools/corepool"
+	"github.com/pinchain/pinchain/internal/testtools/programtest"
 )
 
 const (
@@ -30,8 +31,13 @@ const (
 // minValidatorCounts has the scenarios that need more than 4 nodes.
 var minValidatorCounts = map[string]int{"epochs": 6}
 
-// minCoresPerValidator has the scenarios whose files ask for more than coresPerValidator.
-var minCoresPerValidator = map[string]float64{"failover": 4}
+// minCoresPerValidator has the scenarios whose lies need more than coresPerValidator.
+var minCoresPerValidator = map[string]float64{"failover": 2}
+
+// binaryDirectory holds the built programs.
+var binaryDirectory string
+
+func TestMain(m *testing.M) { programtest.RunWithPrograms(m, &binaryDirectory) }
 
 func selectRate() int {
 	if coreCount := runtime.GOMAXPROCS(0); coreCount < fullScaleCoreCount {
@@ -47,19 +53,17 @@ func runScenario(t *testing.T, name string, validatorCount int, assignments ...s
 		validatorCount, coreCount = cmp.Or(minValidatorCounts[name], 4), runtime.GOMAXPROCS(0)
 	}
 	path := "../../scenarios/" + name + ".toml"
-	definition, err := scenario.ReadFile(path, scenario.Overrides{})
+	assignments = append(assignments, fmt.Sprintf("load.rate=%d", selectRate()))
+	definition, err := scenario.ReadFile(path, scenario.Overrides{Assignments: assignments, ValidatorCount: validatorCount})
 	require.NoError(t, err)
 	corepool.RunInParallel(t, coreCount, definition.Duration.Duration)
 
-	directory := t.TempDir()
-	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/...").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	reportPath := filepath.Join(directory, "report.json")
+	reportPath := filepath.Join(t.TempDir(), "report.json")
 	arguments := []string{"run", path, "--validators", strconv.Itoa(validatorCount), "--report", reportPath}
-	for _, assignment := range append(assignments, fmt.Sprintf("load.rate=%d", selectRate())) {
+	for _, assignment := range assignments {
 		arguments = append(arguments, "--set", assignment)
 	}
-	output, err = exec.Command(filepath.Join(directory, "pinbench"), arguments...).CombinedOutput()
+	output, err := exec.Command(filepath.Join(binaryDirectory, "pinbench"), arguments...).CombinedOutput()
 	t.Logf("pinbench %v\n%s", arguments, output)
 	var result report.Report
 	require.NoError(t, configfile.ReadJSON(reportPath, &result))
@@ -112,6 +116,12 @@ func TestScenarioDiskFaultsDefectiveBranchesAndAFastPinStarveNoTransaction(t *te
 func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 	runScenario(t, "failover", 4, `window=[{name="run", max={failed_count=0}}]`, "load.clients.retry_refused=true",
 		"groups.west={to=75}", "groups.east={from=75, to=150}", `regions=["west", "east"]`)
+}
+
+// Each invalid proposal ends the liar's term, so it must lead again.
+func TestScenarioLieContinuesUntilItHasItsEvidence(t *testing.T) {
+	runScenario(t, "split", 4, "warm_up=1s", "duration=30s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
+		`fault=[{kind="lie", at="1s", duration="2s", group="faulty", leaders=1, lies=["unknown_pin"], min={unknown_pin=3}}]`)
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {

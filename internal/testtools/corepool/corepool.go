@@ -16,7 +16,7 @@ const admissionDelay = 100 * time.Millisecond
 var machine = pool{freeCount: runtime.GOMAXPROCS(0)}
 
 // RunInParallel marks t as parallel, and reserves coreCount cores, or all of a smaller machine, until its cleanup has ended.
-// Tests start in descending order of expectedDuration, which may be zero, as far as their cores are free.
+// Tests start in descending order of coreCount times expectedDuration, which may be zero, as far as their cores are free.
 func RunInParallel(t *testing.T, coreCount int, expectedDuration time.Duration) {
 	t.Parallel()
 	t.Cleanup(machine.reserveCores(min(coreCount, runtime.GOMAXPROCS(0)), expectedDuration))
@@ -34,6 +34,8 @@ type request struct {
 	granted   chan struct{}
 }
 
+func (r request) getCoreTime() time.Duration { return time.Duration(r.coreCount) * r.duration }
+
 func (p *pool) reserveCores(coreCount int, duration time.Duration) (release func()) {
 	granted := make(chan struct{})
 	p.mutex.Lock()
@@ -49,7 +51,7 @@ func (p *pool) grantRequests(releasedCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.freeCount += releasedCount
-	slices.SortStableFunc(p.waiting, func(a, b request) int { return cmp.Compare(b.duration, a.duration) })
+	slices.SortStableFunc(p.waiting, func(a, b request) int { return cmp.Compare(b.getCoreTime(), a.getCoreTime()) })
 	var remaining []request
 	for _, next := range p.waiting {
 		if next.coreCount > p.freeCount {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLongestRequestStartsFirstAndSmallOnesUseTheRemainingCores(t *testing.T) {
+func TestLargestRequestStartsFirstAndSmallOnesUseTheRemainingCores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cores, startTime := pool{freeCount: 4}, time.Now()
 		requests := []struct{ coreCount, minuteCount int }{{1, 1}, {1, 2}, {2, 3}, {3, 10}}
