@@ -18,7 +18,7 @@ func smoothSample(average, sample time.Duration) time.Duration {
 	return average + (sample-average)/smoothingSampleCount
 }
 
-// latencyEstimate follows the latency of receipts as TCP follows round trips. Of concurrent samples it may keep only one.
+// latencyEstimate follows the latency of receipts, or of reads, as TCP follows round trips. Of concurrent samples it may keep only one.
 type latencyEstimate struct {
 	// mean and deviation are a time.Duration, which is 0 before the first sample.
 	mean, deviation atomic.Int64
@@ -33,9 +33,9 @@ func (l *latencyEstimate) addSample(latency time.Duration) {
 	l.mean.Store(int64(smoothSample(mean, latency)))
 }
 
-func (l *latencyEstimate) getHedgeDelay() time.Duration {
+func (l *latencyEstimate) getHedgeDelay(tolerance time.Duration) time.Duration {
 	if mean := l.getMean(); mean > 0 {
-		return mean + max(3*time.Duration(l.deviation.Load()), lagTolerance)
+		return mean + max(3*time.Duration(l.deviation.Load()), tolerance)
 	}
 	return initialHedgeDelay
 }

@@ -23,6 +23,9 @@ type MultiClient struct {
 	shards                  [senderShardCount]senderShard
 	latencies               latencyEstimate
 	hedgeTokens, moveTokens *tokenBucket
+	// Reads have their own estimate and budget.
+	readLatencies   latencyEstimate
+	readHedgeTokens *tokenBucket
 	// answeredSentAt is the latest firstSentAt of the sends that have a receipt.
 	answeredSentAt latestTime
 	// probeHedgedAt is the last hedge of a request that no later one had overtaken.
@@ -60,9 +63,10 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 
 func newMultiClient(dials []dialFunc, verifier *Verifier, connectionsPerNode int) *MultiClient {
 	m := &MultiClient{
-		verifier:    verifier,
-		hedgeTokens: newTokenBucket(receiptsPerHedge, initialHedgeTokens, maxHedgeTokens),
-		moveTokens:  newTokenBucket(receiptsPerMove, maxMoveTokens, maxMoveTokens),
+		verifier:        verifier,
+		hedgeTokens:     newTokenBucket(receiptsPerHedge, initialHedgeTokens, maxHedgeTokens),
+		readHedgeTokens: newTokenBucket(receiptsPerHedge, initialHedgeTokens, maxHedgeTokens),
+		moveTokens:      newTokenBucket(receiptsPerMove, maxMoveTokens, maxMoveTokens),
 	}
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
 	for index := range m.shards {

@@ -203,7 +203,7 @@ func (s *send) updatePrimary() (availabilityChanged <-chan struct{}, isHeldBack 
 	}
 	s.resumeAt = time.Time{}
 	s.primary = s.startAttempt(s.selectPrimaryNode())
-	s.hedgeDelay = m.latencies.getHedgeDelay()
+	s.hedgeDelay = m.latencies.getHedgeDelay(lagTolerance)
 	s.hedgeDue = time.After(s.hedgeDelay)
 	if s.primaryCount++; s.primaryCount == 1 {
 		s.firstSentAt, s.usualDelay = time.Now(), s.hedgeDelay

@@ -75,7 +75,7 @@ func (s *send) confirmRefusal(ctx context.Context) (*types.Receipt, error) {
 			return nil, err
 		}
 		if hasHonestRefusal && delayEnded == nil {
-			delayEnded = time.After(max(minRefusalDelay, s.client.latencies.getHedgeDelay()))
+			delayEnded = time.After(max(minRefusalDelay, s.client.latencies.getHedgeDelay(lagTolerance)))
 		}
 		select {
 		case finished := <-outcomes:

@@ -13,7 +13,7 @@ import (
 const (
 	// ConfirmationTimeout is how long a node keeps a Confirmation whose height it has not certified.
 	ConfirmationTimeout = 2 * MinLeaseDuration
-	// maxRoundDelay bounds the time for which an unconfirmed round delays the next one.
+	// maxRoundDelay bounds the time for which an unconfirmed direct round delays the next one.
 	maxRoundDelay = 50 * time.Millisecond
 )
 
@@ -67,20 +67,22 @@ func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time
 func (m *Monitor) isConfirmationAwaited() bool { return m.confirmations.waiterCount.Load() > 0 }
 
 // scheduleRounds calls startRound whenever WaitForConfirmation needs a later round than the last one, until ctx ends
-// or startRound fails. startRound returns the RequestedAt of the Confirmation that it requests.
-func (m *Monitor) scheduleRounds(ctx context.Context, startRound func(context.Context) (time.Time, error)) {
+// or startRound fails. startRound returns the RequestedAt of the Confirmation that it requests, and the longest time for
+// which the next round may wait for that.
+func (m *Monitor) scheduleRounds(ctx context.Context, startRound func(context.Context) (time.Time, time.Duration, error)) {
 	var lastStart time.Time
+	var maxDelay time.Duration
 	needsRound := func(demandTime time.Time) bool { return m.isConfirmationAwaited() && !lastStart.After(demandTime) }
 	for {
 		_, err := m.confirmations.demandTime.WaitUntil(ctx, needsRound)
 		if err == nil {
-			lastStart, err = startRound(ctx)
+			lastStart, maxDelay, err = startRound(ctx)
 		}
 		if err != nil {
 			return
 		}
 		// The requests that arrive meanwhile share the next round.
-		roundCtx, cancel := context.WithTimeout(ctx, maxRoundDelay)
+		roundCtx, cancel := context.WithTimeout(ctx, maxDelay)
 		_, _ = m.confirmations.confirmedTime.WaitUntil(roundCtx, func(confirmedTime time.Time) bool { return !confirmedTime.Before(lastStart) })
 		cancel()
 	}

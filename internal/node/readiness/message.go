@@ -44,6 +44,8 @@ type heightReply struct {
 	VotedHeight, ShownHeight protocol.Height
 	// Signature is empty, or that of signedHeight.
 	Signature []byte
+	// IsLagging asks the receiver not to select the sender as its relay.
+	IsLagging bool
 }
 
 // signedHeight is a reply that a third node can verify. Signature is by the identity key of Signer, over encodeStatement.

@@ -48,11 +48,11 @@ func TestRoundsStartOnDemandAndAreShared(t *testing.T) {
 		n := newTestNode(t, 100*time.Millisecond, 0)
 		n.config.Now = time.Now
 		var roundCount atomic.Int64
-		go n.scheduleRounds(t.Context(), func(context.Context) (time.Time, error) {
+		go n.scheduleRounds(t.Context(), func(context.Context) (time.Time, time.Duration, error) {
 			roundCount.Add(1)
 			requestedAt := time.Now()
 			time.AfterFunc(roundTrip, func() { n.confirmHeight(0, requestedAt) })
-			return requestedAt, nil
+			return requestedAt, maxRoundDelay, nil
 		})
 		confirmRequest := func(timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout+time.Millisecond)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,7 +20,7 @@ import (
 )
 
 // maxOpenRounds covers the rounds that a node starts within one lease while none is confirmed.
-const maxOpenRounds = int(MinLeaseDuration/maxRoundDelay + MinLeaseDuration/tickInterval)
+const maxOpenRounds = int((MinLeaseDuration/time.Second+1)*relayedRoundsPerSecond + MinLeaseDuration/tickInterval)
 
 // ProberConfig holds the dependencies of a Prober.
 type ProberConfig struct {
@@ -45,6 +46,8 @@ type Prober struct {
 	// requestLimiters is indexed by validator.
 	requestLimiters               []*rate.Limiter
 	directLimiter, relayedLimiter *rate.Limiter
+	// isPeerLagging has the field IsLagging of each validator's last reply, and of this node's own.
+	isPeerLagging []atomic.Bool
 	// nonceArrivals has an element if relayQueue may have grown.
 	nonceArrivals chan struct{}
 
@@ -89,6 +92,7 @@ func NewProber(config ProberConfig) *Prober {
 	p := &Prober{
 		config: config, nonceArrivals: make(chan struct{}, 1), upstreamIndex: int(newNonce()[0]),
 		directLimiter: newLimiter(directRate), relayedLimiter: newLimiter(relayedRoundsPerSecond),
+		isPeerLagging: make([]atomic.Bool, len(config.Network.Validators)),
 	}
 	for range config.Network.Validators {
 		p.requestLimiters = append(p.requestLimiters, newLimiter(2*(directRate+int(time.Second/tickInterval))))
@@ -147,11 +151,12 @@ func (p *Prober) startDirectRound(isPeriodic bool) *round {
 
 // buildReply returns nil while this validator may have cast votes, or shown blocks, that it does not know.
 func (p *Prober) buildReply(request *heightRequest) *heightReply {
+	monitor := p.config.Monitor
 	voted, _ := p.config.WatchVotedHeight()
-	if !voted.IsKnown || p.config.Monitor.HasLostData() {
+	if !voted.IsKnown || monitor.HasLostData() {
 		return nil
 	}
-	reply := &heightReply{RoundID: request.RoundID, VotedHeight: voted.Height, ShownHeight: p.getShownHeight()}
+	reply := &heightReply{RoundID: request.RoundID, VotedHeight: voted.Height, ShownHeight: p.getShownHeight(), IsLagging: monitor.IsLagging()}
 	if request.NeedsSignature {
 		reply.Signature = ed25519.Sign(p.config.Identity, encodeStatement(p.config.Network, reply.RoundID, reply.VotedHeight))
 	}
@@ -209,6 +214,7 @@ func (p *Prober) findRound(condition func(*round) bool) *round {
 func (p *Prober) countReply(r *round, from quorum.ValidatorIndex, reply *heightReply) {
 	set, monitor := p.config.Network.ValidatorSet, p.config.Monitor
 	r.hasReplied[from] = true
+	p.isPeerLagging[from].Store(reply.IsLagging)
 	var votedIndex, shownIndex int
 	r.votedHeights, votedIndex = insertHeight(r.votedHeights, reply.VotedHeight)
 	r.shownHeights, shownIndex = insertHeight(r.shownHeights, reply.ShownHeight)

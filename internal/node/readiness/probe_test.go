@@ -5,12 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/consensus"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -166,14 +168,73 @@ func TestValidatorWithASkewedClockBecomesCurrentByItsOwnProbes(t *testing.T) {
 	}, time.Minute, time.Millisecond)
 }
 
+// runIsolatedNode calls test with a running node at height 1, on the clock of a synctest bubble.
+func runIsolatedNode(t *testing.T, fixture *protocoltest.Fixture, index int, test func(*testing.T, *probingNode)) {
+	config := getMeshConfig(p2ptest.NewCluster(t, fixture), index, 0)
+	synctest.Test(t, func(t *testing.T) {
+		n := newProbingNode(t, config, 0)
+		certifyBlock(1, n)
+		go func() { _ = n.Run(t.Context()) }()
+		test(t, n)
+	})
+}
+
+// startRequest returns the round that is the latest once a new request blocks, without an advance of the clock.
+func (n *probingNode) startRequest(t *testing.T) (latest *round, result <-chan error) {
+	arrivalTime, results := time.Now().Add(-time.Nanosecond), make(chan error, 1)
+	go func() { results <- n.WaitForConfirmation(t.Context(), arrivalTime) }()
+	synctest.Wait()
+	n.Prober.mutex.Lock()
+	defer n.Prober.mutex.Unlock()
+	require.NotEmpty(t, n.rounds)
+	return n.rounds[len(n.rounds)-1], results
+}
+
 func TestConfirmationDoesNotWaitForALeaseProbe(t *testing.T) {
-	t.Parallel()
-	const requestCount = 40
-	validators, follower := startNetwork(t, 4, nil, 0)
-	for _, n := range []*probingNode{validators[0], follower} {
-		deadline := time.Now().Add(requestCount * tickInterval / 2)
-		for range requestCount {
-			require.True(t, n.confirmRequest(time.Until(deadline)))
-		}
+	const followerIndex = 4
+	fixture := protocoltest.NewFixture(t, 4)
+	for _, index := range []int{0, followerIndex} {
+		runIsolatedNode(t, fixture, index, func(t *testing.T, n *probingNode) {
+			for range 40 {
+				time.Sleep(tickInterval / 7)
+				arrivalTime := time.Now()
+				r, result := n.startRequest(t)
+				if index == followerIndex {
+					n.receiveProof(r.relay, protocol.MustEncodeRLP(signProof(fixture, 1, r.nonces...)))
+				} else {
+					n.receiveReply(1, r, 1, 1)
+					n.receiveReply(2, r, 1, 1)
+				}
+				require.NoError(t, <-result)
+				require.Equal(t, arrivalTime, time.Now())
+			}
+		})
 	}
+}
+
+func TestNonceDoesNotWaitForAnEarlierRelayedRound(t *testing.T) {
+	runIsolatedNode(t, protocoltest.NewFixture(t, 4), 4, func(t *testing.T, follower *probingNode) {
+		for range 5 {
+			time.Sleep(time.Millisecond)
+			r, _ := follower.startRequest(t)
+			require.Equal(t, time.Now(), r.startTime)
+		}
+	})
+}
+
+func TestLaggingValidatorIsNoRelay(t *testing.T) {
+	n := newIsolatedNode(t, protocoltest.NewFixture(t, maxDirectValidators+1), 0)
+	n.Prober.config.GetTopology = func() collectors.Topology { return collectors.Topology{NearPeers: []quorum.ValidatorIndex{1, 2}} }
+	listRelays := func(isLagging bool) (relays []quorum.ValidatorIndex) {
+		n.isLagging.Store(isLagging)
+		r := n.startDirectRound(true)
+		n.recordReply(1, n.buildReply(&heightRequest{RoundID: r.id}))
+		for range 50 {
+			certifyBlock(n.finalized.Load().Height+1, n)
+			relays = append(relays, n.selectRelay())
+		}
+		return slices.Compact(slices.Sorted(slices.Values(relays)))
+	}
+	require.Equal(t, []quorum.ValidatorIndex{2}, listRelays(true))
+	require.Equal(t, []quorum.ValidatorIndex{0, 1, 2}, listRelays(false))
 }

@@ -23,7 +23,7 @@ const (
 	tickInterval = 250 * time.Millisecond
 	// directRequestsPerSecond bounds a validator's requests to all peers together, apart from those of periodic rounds.
 	directRequestsPerSecond = 1500
-	// relayedRoundsPerSecond lets 16 followers use half of the messages that a validator accepts from its followers.
+	// relayedRoundsPerSecond bounds the nonces of one node. It lets 16 followers use half of the messages that a validator accepts from its followers.
 	relayedRoundsPerSecond = 32
 	// maxDirectValidators is the largest network whose validators confirm requests without a relay. Above it,
 	// direct rounds would send more messages than consensus does. See journal/decisions/read-confirmation.md.
@@ -52,19 +52,20 @@ func (p *Prober) Run(ctx context.Context) error {
 	return nil
 }
 
-// startRequestedRound starts a round for waiting requests, and returns its start time.
-func (p *Prober) startRequestedRound(ctx context.Context) (time.Time, error) {
+// startRequestedRound starts a round for waiting requests, and returns its start time and its delay of the next one.
+// A relay merges the nonces that it holds into one round, so a requester that merged requests too would only add delay.
+func (p *Prober) startRequestedRound(ctx context.Context) (startTime time.Time, maxDelay time.Duration, err error) {
 	relay := p.selectRelay()
 	if relay == p.config.Self && p.isValidator(relay) {
 		if err := p.directLimiter.Wait(ctx); err != nil {
-			return time.Time{}, err
+			return time.Time{}, 0, err
 		}
-		return p.startDirectRound(false).startTime, nil
+		return p.startDirectRound(false).startTime, maxRoundDelay, nil
 	}
 	if err := p.relayedLimiter.Wait(ctx); err != nil {
-		return time.Time{}, err
+		return time.Time{}, 0, err
 	}
-	return p.startRelayedRound(relay), nil
+	return p.startRelayedRound(relay), 0, nil
 }
 
 // startPeriodicRounds renews the lease, and repeats overdue rounds while requests wait. A validator uses no relay
@@ -111,7 +112,8 @@ func (p *Prober) findAnsweredRound() (answered *round, isOverdue bool) {
 }
 
 // selectRelay returns ProberConfig.Self for a direct round. The validators of one region select the same relay
-// by rendezvous hashing, and another one for each block, so that they share rounds and take turns.
+// by rendezvous hashing, and another one for each block, so that they share rounds and take turns. They pass over one that lags,
+// because a relay checks a signature of every validator.
 func (p *Prober) selectRelay() quorum.ValidatorIndex {
 	if !p.isValidator(p.config.Self) {
 		return p.selectUpstream()
@@ -122,6 +124,10 @@ func (p *Prober) selectRelay() quorum.ValidatorIndex {
 	height := p.getKnownHeight()
 	computeRank := func(index quorum.ValidatorIndex) uint64 { return rand.NewPCG(uint64(index), uint64(height)).Uint64() }
 	candidates := append(slices.Clone(p.config.GetTopology().NearPeers), p.config.Self)
+	candidates = slices.DeleteFunc(candidates, func(index quorum.ValidatorIndex) bool { return p.isPeerLagging[index].Load() })
+	if len(candidates) == 0 {
+		return p.config.Self
+	}
 	return slices.MinFunc(candidates, func(a, b quorum.ValidatorIndex) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 }
 

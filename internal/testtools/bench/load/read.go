@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/big"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -29,46 +30,58 @@ const (
 	subscriptionRead
 )
 
-// sendRead makes one attempt at a read.
+// sendRead makes one attempt at a read, which the client may hedge.
 func (g *generator) sendRead(ctx context.Context, r *request, sample *Sample) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	sample.SentAt, sample.AttemptCount = g.Clock.GetOffset(), 1
-	kind := r.stage.readKinds.selectIndex(r.random.Float64())
-	readFromNode := func(nodeIndex int, connection *client.Client) error {
-		switch kind {
-		case positionRead:
-			return readPosition(ctx, r, connection)
-		case estimateGasRead:
-			_, err := connection.EstimateGas(ctx, ethereum.CallMsg{To: &r.plan.dataset.Deployment.Lend, Data: lendBinding.PackCheckCollateral(r.drawCheckedAccount())})
-			return err
-		case subscriptionRead:
-			subscription, err := connection.SubscribeNewHead(ctx, make(chan *types.Header))
-			if err == nil {
-				subscription.Unsubscribe()
-			}
-			return err
-		case lookupRead:
-			read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
-			err := readKeys(ctx, r, connection, read)
-			read.AnsweredAt, read.Error = record.Now(), formatError(err)
-			g.Recorder.Write(read)
-			return err
-		case logsRead:
-			return readLogs(ctx, r, connection, g.certifiedHeight.Load())
-		default:
-			return callProbe(ctx, r, connection, kind == singleCallsRead)
-		}
+	kind, contentSeed := r.stage.readKinds.selectIndex(r.random.Float64()), r.random.Uint64()
+	readFromNode := func(ctx context.Context, nodeIndex int, connection *client.Client) (struct{}, error) {
+		attempt := *r
+		attempt.random = rand.New(rand.NewPCG(contentSeed, 0))
+		return struct{}{}, g.runRead(ctx, &attempt, kind, nodeIndex, connection)
 	}
 	var err error
-	if _, home := g.Plan.getHome(r.arrival); sample.Cohort.hasOneEndpoint() && kind != subscriptionRead {
-		err = readFromNode(home, g.stockClients[home])
-	} else {
-		route, _ := g.getRoute(r.arrival)
-		err = g.getClients(r.arrival).readNodes.CallNode(ctx, route, readFromNode)
+	route, _ := g.getRoute(r.arrival)
+	switch nodes := g.getClients(r.arrival).readNodes; {
+	case sample.Cohort.hasOneEndpoint() && kind != subscriptionRead:
+		_, err = readFromNode(ctx, route.NodeIndexes[0], g.stockClients[route.NodeIndexes[0]])
+	case r.stage.Clients.Hedging:
+		_, err = client.ReadHedged(ctx, nodes, route, readFromNode)
+	default:
+		err = nodes.CallNode(ctx, route, func(nodeIndex int, connection *client.Client) error {
+			_, err := readFromNode(ctx, nodeIndex, connection)
+			return err
+		})
 	}
 	if g.countError(r, err); err == nil {
 		sample.AnsweredAt, sample.Outcome = g.Clock.GetOffset(), Succeeded
+	}
+}
+
+func (g *generator) runRead(ctx context.Context, r *request, kind, nodeIndex int, connection *client.Client) error {
+	switch kind {
+	case positionRead:
+		return readPosition(ctx, r, connection)
+	case estimateGasRead:
+		_, err := connection.EstimateGas(ctx, ethereum.CallMsg{To: &r.plan.dataset.Deployment.Lend, Data: lendBinding.PackCheckCollateral(r.drawCheckedAccount())})
+		return err
+	case subscriptionRead:
+		subscription, err := connection.SubscribeNewHead(ctx, make(chan *types.Header))
+		if err == nil {
+			subscription.Unsubscribe()
+		}
+		return err
+	case lookupRead:
+		read := &record.Read{Validator: uint(nodeIndex), ScheduledAt: record.NewTime(g.Clock.Start.Add(r.offset))}
+		err := readKeys(ctx, r, connection, read)
+		read.AnsweredAt, read.Error = record.Now(), formatError(err)
+		g.Recorder.Write(read)
+		return err
+	case logsRead:
+		return readLogs(ctx, r, connection, g.certifiedHeight.Load())
+	default:
+		return callProbe(ctx, r, connection, kind == singleCallsRead)
 	}
 }
 
