@@ -132,6 +132,9 @@ func (p *Pool) applyBlock(block *execution.Block) {
 		}
 	}
 	for index, transaction := range block.Transactions() {
+		if transaction.Type() == types.SetCodeTxType {
+			t.authorizationHeight = block.Height()
+		}
 		a := t.accountByAddress[block.Senders[index]]
 		if a == nil {
 			continue

@@ -49,6 +49,8 @@ func (p *Pool) takeStaleSenders() (senders []common.Address) {
 }
 
 // sweepAccounts marks an account with a blocked entry as stale, because blocks show neither a new balance nor a nonce that an authorization has used.
+// It also marks one whose submission an authorization or delegated code may have invalidated. The leader drops that without
+// a notice, so it would otherwise keep its client waiting, and age until the pool refuses others.
 func (p *Pool) sweepAccounts(now time.Time) {
 	p.discardEvictionRanks()
 	p.table.wasExecuted = [2]map[uint64]bool{make(map[uint64]bool), p.table.wasExecuted[0]}
@@ -61,7 +63,8 @@ func (p *Pool) sweepAccounts(now time.Time) {
 		}
 	}
 	for _, a := range p.table.accounts {
-		if a.findBlockedNonce(head) <= a.entries[len(a.entries)-1].nonce {
+		mayBeInvalid := a.IsDelegated || a.readHeight < p.table.authorizationHeight
+		if mayBeInvalid && a.hasSubmission() || a.findBlockedNonce(head) <= a.entries[len(a.entries)-1].nonce {
 			p.table.stale = append(p.table.stale, a)
 		}
 	}

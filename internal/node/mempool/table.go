@@ -93,6 +93,8 @@ type table struct {
 	wasExecuted [2]map[uint64]bool
 	// stale has the accounts whose state the next tick reads again.
 	stale []*account
+	// authorizationHeight is that of the last block with an EIP-7702 authorization.
+	authorizationHeight protocol.Height
 	// relayed has each account with a late entry, and until the next block those that no longer have one.
 	relayed []*account
 }

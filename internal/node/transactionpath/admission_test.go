@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -90,20 +91,42 @@ func TestExecutionDecidesTheOutcome(t *testing.T) {
 	requireOutcome(t, waiting, nil)
 }
 
+// executeAuthorizations delegates each of signers to target at nonce 0, in a transaction of account 2 that the pool never held.
+func (n *testNode) executeAuthorizations(target common.Address, signers ...int) {
+	var authorizations []types.SetCodeAuthorization
+	for _, signer := range signers {
+		authorization, err := types.SignSetCode(n.Accounts[signer].Key, types.SetCodeAuthorization{Address: target})
+		require.NoError(n.t, err)
+		authorizations = append(authorizations, authorization)
+	}
+	n.ExecuteBlock(nil, n.SignTransaction(n.Accounts[2], &types.SetCodeTx{
+		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: authorizations,
+	}))
+}
+
+func TestSubmissionEndsOnceAnAuthorizationOrDelegatedCodeUsesItsNonce(t *testing.T) {
+	node := newTestNode(t)
+	// The deployed code is CREATE(0, 0, 0), which uses a nonce of the account that runs it.
+	node.ExecuteBlock(nil, node.signTransfer(3, 0, func(data *types.DynamicFeeTx) {
+		data.To, data.Gas, data.Data = nil, 100_000, common.FromHex("635f5f5ff05f526004601cf3")
+	}))
+	first, second := node.submitTransaction(node.signTransfer(0, 0)), node.submitTransaction(node.signTransfer(0, 1))
+	node.executeAuthorizations(crypto.CreateAddress(node.Accounts[3].Address, 0), 0)
+	node.advanceTime(retryInterval)
+	requireOutcome(t, first, core.ErrNonceTooLow)
+	require.False(t, isDone(second))
+
+	node.ExecuteBlock(nil, node.signTransfer(3, 1, func(data *types.DynamicFeeTx) { data.To, data.Gas = &node.Accounts[0].Address, 100_000 }))
+	node.advanceTime(retryInterval)
+	requireOutcome(t, second, core.ErrNonceTooLow)
+}
+
 func TestAuthorizationThatAdvancesANonceClosesTheGap(t *testing.T) {
 	node := newTestNode(t)
 	local, forwarded := node.signTransfer(0, 1), node.signTransfer(1, 1)
 	node.submitTransaction(local)
 	node.forwardTransactions(1, forwarded)
-	var authorizations []types.SetCodeAuthorization
-	for _, account := range node.Accounts[:2] {
-		authorization, err := types.SignSetCode(account.Key, types.SetCodeAuthorization{})
-		require.NoError(t, err)
-		authorizations = append(authorizations, authorization)
-	}
-	node.ExecuteBlock(nil, node.SignTransaction(node.Accounts[2], &types.SetCodeTx{
-		Gas: 100_000, GasFeeCap: uint256.NewInt(executiontest.GasFeeCap), AuthList: authorizations,
-	}))
+	node.executeAuthorizations(common.Address{}, 0, 1)
 	node.advanceTime(retryInterval)
 	node.forwardTransactions(1, forwarded)
 	require.ElementsMatch(t, [][]byte{local, forwarded}, node.selectTransactions(node.GetHeadPayload()))
