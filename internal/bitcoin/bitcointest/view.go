@@ -30,7 +30,7 @@ func (c *Chain) WaitView(_ context.Context, pinHash chainhash.Hash) (bitcoin.Vie
 //
 // It is the reference for invalid blocks too: an input that names no unspent output has no
 // effect, a repeated txid replaces the earlier outputs, and a negative value counts as 0.
-func (c *Chain) NewView(pin *Block) bitcoin.View {
+func (c *Chain) NewView(pin *Block) bitcoin.ScriptView {
 	view := &naiveView{pin: pin, spentWindow: c.spentWindow, transactions: map[txidPrefix]naiveTransaction{}}
 	for _, block := range pin.ListBlocksAbove(0) {
 		for index, transaction := range block.Transactions {

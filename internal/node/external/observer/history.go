@@ -18,7 +18,7 @@ func (h History) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.index.GetHistoricalView(node, h.loadBlock)
+	return h.extendView(h.index.GetHistoricalView(node, h.loadBlock))
 }
 
 // CountReplayCacheHits is outputindex.Index.CountReplayCacheHits.

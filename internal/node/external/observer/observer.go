@@ -36,6 +36,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/scriptindex"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -53,7 +54,7 @@ type Config struct {
 	// ReplayDirectory, if set, is the Directory of a stopped observer. This observer reads its
 	// headers and bodies in place, verifies them again, and indexes only the chains of pins.
 	ReplayDirectory string
-	// IndexDirectory holds the output index, which can be recomputed.
+	// IndexDirectory holds the output index and the script index, which can be recomputed.
 	IndexDirectory string
 	// IndexCacheBytes is outputindex.Config.MaxCachedBytes.
 	IndexCacheBytes uint64
@@ -109,6 +110,7 @@ type Observer struct {
 	store   blockStore
 	headers *headerChain
 	index   *outputindex.Index
+	scripts *scriptindex.Index
 	peers   *peers.Set
 	// A body is parsed once. It moves from unindexedBlocks to indexedBlocks when the indexer reads it.
 	unindexedBlocks, indexedBlocks *lru.Cache[chainhash.Hash, *rawblock.Block]
@@ -184,6 +186,9 @@ func (o *Observer) loadStores() error {
 	if o.index, err = outputindex.Open(indexConfig); err != nil {
 		return fmt.Errorf("open output index: %w", err)
 	}
+	if o.scripts, err = o.openScriptIndex(); err != nil {
+		return errors.Join(err, o.index.Close())
+	}
 	o.scheduler = newScheduler(o.Headers(), o.store, o.index, len(o.config.Peers), o.config.GenesisPin)
 	o.scheduler.ignoresAnnouncedTips = o.config.ReplayDirectory != ""
 	if executedPin != nil {
@@ -203,6 +208,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return o.runScheduler(ctx) })
 	group.Go(func() error { return newIndexer(o).run(ctx) })
+	group.Go(func() error { return o.scripts.Run(ctx) })
 	group.Go(func() error { return o.peers.Run(ctx) })
 	group.Go(func() error { return o.logPeerProblems(ctx) })
 	for range bodyWorkerCount {

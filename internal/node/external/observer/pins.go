@@ -40,10 +40,11 @@ func (o *Observer) FetchAncestors(hash chainhash.Hash) {
 }
 
 // WaitView returns the view at a certified pin, after fetching and indexing its chain if needed.
-// It returns errkind.ErrUnavailable only for a pin below the executed pin.
+// It returns errkind.ErrUnavailable only for a pin below the executed pin. The view is a bitcoin.ScriptView, whose
+// queries wait for the script index until ctx ends.
 func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	o.updateScheduler(func(s *scheduler) { s.requestedPinHash = pinHash })
-	if view, err := o.getExecutionView(pinHash); !errors.Is(err, errkind.ErrUnavailable) {
+	if view, err := o.getExecutionView(ctx, pinHash); !errors.Is(err, errkind.ErrUnavailable) {
 		return view, err
 	}
 	var target *branch
@@ -51,7 +52,7 @@ func (o *Observer) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoi
 	defer o.updateScheduler(func(s *scheduler) { s.removeBranch(target) })
 	for {
 		_, changed := o.events.Watch()
-		view, err := o.getExecutionView(pinHash)
+		view, err := o.getExecutionView(ctx, pinHash)
 		if !errors.Is(err, errkind.ErrUnavailable) || o.isBelowExecutedPin(pinHash) {
 			return view, err
 		}
@@ -76,15 +77,20 @@ func (o *Observer) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.index.GetView(node)
+	return o.extendView(o.index.GetView(node))
 }
 
-func (o *Observer) getExecutionView(pinHash chainhash.Hash) (bitcoin.View, error) {
+func (o *Observer) getExecutionView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	node, err := o.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err
 	}
-	return o.index.GetExecutionView(node)
+	outputs, err := o.index.GetExecutionView(node)
+	if err != nil {
+		return nil, err
+	}
+	o.prepareScriptQueries(node)
+	return o.scripts.ExtendExecutionView(ctx, outputs), nil
 }
 
 func (o *Observer) getPinHeader(pinHash chainhash.Hash) (*headertree.Node, error) {

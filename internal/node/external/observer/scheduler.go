@@ -34,7 +34,7 @@ const (
 	attested
 	// announced: an external peer announced the tip. Only this kind enters the fork choice.
 	announced
-	// damaged: the stored body of the tip failed its checksum. Only that body is needed.
+	// damaged: the stored body of the tip failed its checksum, or execution needs a spender from it. Only that body is needed.
 	damaged
 	// orphaned: the tip was pinned, and calls at old local blocks need its chain in the index again.
 	orphaned

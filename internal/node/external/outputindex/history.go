@@ -26,7 +26,7 @@ func (x *Index) getOldestViewHeight(executedPin *headertree.Node) bitcoin.Height
 
 // GetHistoricalView is GetView, and also serves an orphaned pin whose deltas an eviction or a restart has
 // discarded. It rebuilds them from the results of loadBlock, for this view only.
-func (x *Index) GetHistoricalView(pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (bitcoin.View, error) {
+func (x *Index) GetHistoricalView(pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (View, error) {
 	connected, err := x.GetView(pin)
 	if !errors.Is(err, errkind.ErrUnavailable) {
 		return connected, err
@@ -50,11 +50,8 @@ func (x *Index) extendReader(source *reader, path []*headertree.Node, loadBlock 
 	for _, node := range path {
 		rebuilt, isCached := x.orphanedDeltas.Get(node.Hash())
 		if !isCached {
-			block, err := loadBlock(node.Hash())
-			if err != nil {
-				return err
-			}
-			if rebuilt, err = PrepareBlock(node, block).completeDelta(source, Certified, x.config.Params); err != nil {
+			var err error
+			if rebuilt, err = x.computeDelta(source, node, loadBlock); err != nil {
 				return err
 			}
 			x.orphanedDeltas.Add(node.Hash(), rebuilt)

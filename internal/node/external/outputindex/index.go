@@ -185,7 +185,7 @@ func (x *Index) FindConnectedAncestor(target *headertree.Node) *headertree.Node 
 
 // GetView returns the view at pin. It returns errkind.ErrUnavailable if pin is not connected, or
 // is so far below the executed pin that records of its spent window may have been deleted.
-func (x *Index) GetView(pin *headertree.Node) (bitcoin.View, error) {
+func (x *Index) GetView(pin *headertree.Node) (View, error) {
 	reader, err := x.openViewReader(pin)
 	if err != nil {
 		return nil, err
@@ -194,7 +194,7 @@ func (x *Index) GetView(pin *headertree.Node) (bitcoin.View, error) {
 }
 
 // GetExecutionView is GetView for the pin of the block that is executed next. It fills the cache, however far that pin is behind.
-func (x *Index) GetExecutionView(pin *headertree.Node) (bitcoin.View, error) {
+func (x *Index) GetExecutionView(pin *headertree.Node) (View, error) {
 	reader, err := x.openViewReader(pin)
 	if err != nil {
 		return nil, err

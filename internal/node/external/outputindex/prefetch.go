@@ -10,8 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 )
 
-var _ bitcoin.DiskView = (*view)(nil)
-
 func (v *view) ExceedsMemory() bool {
 	base, isOnDisk := v.reader.base.Snapshot.(recordstore.DiskSnapshot)
 	return isOnDisk && base.ExceedsMemory()

@@ -1,6 +1,8 @@
 package outputindex
 
 import (
+	"encoding/binary"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -12,7 +14,16 @@ import (
 // maxIDsPerRead keeps the buffers of a large batch in the L2 cache.
 const maxIDsPerRead = 512
 
-// view implements bitcoin.View. It applies the spent window to the records of reader.
+// View is a view of the output index, with what the script index needs of it.
+type View interface {
+	bitcoin.DiskView
+	// GetOutputsWithTxids is GetOutputsByID with the outpoint of each output that is not absent.
+	GetOutputsWithTxids(ids []bitcoin.OutputID) ([]bitcoin.ListedOutput, error)
+	// NewExporter returns an Exporter at the pin, which the caller must release. It may outlast the view.
+	NewExporter() *Exporter
+}
+
+// view implements View. It applies the spent window to the records of reader.
 type view struct {
 	reader  *reader
 	cache   *unspentCache
@@ -69,6 +80,29 @@ func (v *view) GetOutputsByID(ids []bitcoin.OutputID, outputs []bitcoin.Output) 
 		}
 	}
 	return nil
+}
+
+func (v *view) GetOutputsWithTxids(ids []bitcoin.OutputID) ([]bitcoin.ListedOutput, error) {
+	query := v.reader.acquireLookup()
+	defer query.release()
+	records, err := query.readRecords(ids)
+	if err != nil {
+		return nil, err
+	}
+	outputs := make([]bitcoin.ListedOutput, len(ids))
+	for index := range records {
+		if v.convertRecord(&records[index], &outputs[index].Output); outputs[index].Status != bitcoin.StatusAbsent {
+			txid := ids[index]
+			copy(txid[bitcoin.OutputIDPrefixBytes:], records[index].TxidSuffix[:])
+			outputs[index].Outpoint = wire.OutPoint{Hash: bitcoin.FromDisplayOrder(txid), Index: binary.BigEndian.Uint32(ids[index][bitcoin.OutputIDPrefixBytes:])}
+		}
+	}
+	return outputs, nil
+}
+
+func (v *view) NewExporter() *Exporter {
+	v.reader.base.referenceCount.Add(1)
+	return &Exporter{reader: new(*v.reader), floorHeight: getExportFloorHeight(v.pin, v.window.blockCount)}
 }
 
 func (v *view) GetConfirmations(txid chainhash.Hash) (uint32, error) {

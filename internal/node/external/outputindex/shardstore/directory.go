@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/mappedfile"
 )
 
 // ErrTableCorrupt accompanies errkind.ErrCorrupt from a read of a table, which then returns no record.
@@ -104,12 +105,8 @@ func (d *directory) removeOtherTables(retained []*table) error {
 // creates the marker. If a crash loses the marker, the corruption is detected again.
 func (d *directory) recoverFault(previousPanicOnFault bool, err *error) {
 	debug.SetPanicOnFault(previousPanicOnFault)
-	if recovered := recover(); recovered != nil {
-		fault, isFault := recovered.(interface{ Addr() uintptr })
-		if !isFault {
-			panic(recovered)
-		}
-		*err = errkind.Corruptf("a table in %s is truncated or unreadable: memory fault at address %#x", d.Directory, fault.Addr())
+	if address, isFault := mappedfile.GetFaultAddress(recover()); isFault {
+		*err = errkind.Corruptf("a table in %s is truncated or unreadable: memory fault at address %#x", d.Directory, address)
 	}
 	if *err != nil && errors.Is(*err, errkind.ErrCorrupt) {
 		*err = errors.Join(fmt.Errorf("%w: %w", ErrTableCorrupt, *err), d.createCorruptionMarker())

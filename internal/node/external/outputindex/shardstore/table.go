@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/mappedfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
@@ -63,14 +62,7 @@ func (d *directory) openTable(description tableDescription) (*table, error) {
 	if info.Size() != int64(size) {
 		return nil, errkind.Corruptf("table %s has %d bytes, expected %d", path, info.Size(), size)
 	}
-	// The files of an in-memory file system have no descriptor.
-	if result.isMapped = file.Fd() != vfs.InvalidFd; result.isMapped {
-		result.data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-	} else {
-		result.data = make([]byte, size)
-		_, err = io.ReadFull(file, result.data)
-	}
-	if err != nil {
+	if result.data, result.isMapped, err = mappedfile.MapFile(file, size); err != nil {
 		return nil, fmt.Errorf("map table %s: %w", path, err)
 	}
 	if result.isMapped {

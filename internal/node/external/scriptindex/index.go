@@ -1,0 +1,234 @@
+// Package scriptindex answers queries by script, and names spenders. It derives all its data from the output index and
+// the stored bodies, in the background, so it delays neither the pin nor a block without such queries, and no peer supplies it.
+//
+//	     files                          memory
+//	[ all outputs at A ][ A to B ][ B to C ][ C to pin ]
+//
+// The unspent outputs at a pin are a sum of layers: sorted tables of added and removed outputs, with running totals.
+// A balance is the difference of two totals in each layer. Moving to another pin adds one layer for each block on the way,
+// with inverted signs for a block that is left, so a reorg needs no undo data. Where a block is not available, the index
+// is built again from a scan of the output index. Spenders have one table for each block of the spent window.
+//
+// Invariants:
+//   - An answer is a function of the pin. It does not depend on the path to it, on merges or on restarts.
+//   - Every page on which an answer depends is verified by that read. Damage causes a rebuild.
+//   - A query that the index cannot answer yet waits, or fails with errkind.ErrUnavailable.
+package scriptindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex"
+	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+)
+
+// Config configures an Index.
+type Config struct {
+	FileSystem  vfs.FS
+	Directory   string
+	SpentWindow uint32
+	Headers     *headertree.Tree
+	Outputs     *outputindex.Index
+	// LoadBlock returns a body that matches its header, or errkind.ErrUnavailable.
+	LoadBlock func(chainhash.Hash) (*rawblock.Block, error)
+	// RequestBlock starts the download of a body that execution needs. It does not block.
+	RequestBlock func(*headertree.Node)
+	Logger       *slog.Logger
+}
+
+// Index is the script index. It is safe for concurrent use.
+type Index struct {
+	config    Config
+	limits    limits
+	directory *directory
+	spenders  *spenderStore
+	// head is the version that the follower extends, or nil. Only the follower stores it.
+	head     atomic.Pointer[version]
+	versions *lru.Cache[chainhash.Hash, *version]
+
+	// target is the argument of FollowPin.
+	target   watch.Value[*headertree.Node]
+	requests chan versionRequest
+	// waiterCount counts the queries that wait for the follower.
+	waiterCount atomic.Int32
+	// stopped is closed when Run returns.
+	stopped chan struct{}
+}
+
+// versionRequest asks the follower for the version at pin. The follower releases exporter, and sends one result.
+type versionRequest struct {
+	pin      *headertree.Node
+	exporter *outputindex.Exporter
+	result   chan *version
+}
+
+// Open opens or creates the index in config.Directory. A damaged one opens empty. It needs no Close.
+func Open(config Config) (*Index, error) { return openIndex(config, getDefaultLimits()) }
+
+func openIndex(config Config, limits limits) (*Index, error) {
+	directory, stored, err := openDirectory(config)
+	if err != nil {
+		return nil, fmt.Errorf("open script index in %s: %w", config.Directory, err)
+	}
+	index := &Index{
+		config: config, limits: limits, directory: directory, spenders: newSpenderStore(config, directory),
+		versions: lru.NewCache[chainhash.Hash, *version](retainedVersionCount),
+		requests: make(chan versionRequest), stopped: make(chan struct{}),
+	}
+	if stored != nil {
+		index.publishHead(stored)
+	}
+	return index, nil
+}
+
+// Run maintains the index until ctx ends. It returns an error only on a local failure. Call it once.
+func (x *Index) Run(ctx context.Context) error {
+	defer close(x.stopped)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return (&follower{Index: x}).followPins(groupCtx) })
+	group.Go(func() error { return x.spenders.followPins(groupCtx, &x.target) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("script index: %w", err)
+	}
+	return nil
+}
+
+// FollowPin makes the index prepare the queries at pin, which the output index holds. It does not block.
+func (x *Index) FollowPin(pin *headertree.Node) {
+	if x.target.Load() != pin || x.findVersion(pin) == nil {
+		x.target.Store(pin)
+	}
+}
+
+func (x *Index) publishHead(head *version) {
+	x.head.Store(head)
+	x.versions.Add(head.getBlock().Hash(), head)
+}
+
+// findVersion returns nil unless pin has a usable version.
+func (x *Index) findVersion(pin *headertree.Node) *version {
+	if found, _ := x.versions.Get(pin.Hash()); found.isUsable() {
+		return found
+	}
+	return nil
+}
+
+// waitForVersion moves the head to pin, which is that of outputs.
+func (x *Index) waitForVersion(ctx context.Context, pin *headertree.Node, outputs outputindex.View) (*version, error) {
+	x.waiterCount.Add(1)
+	defer x.waiterCount.Add(-1)
+	request := versionRequest{pin, outputs.NewExporter(), make(chan *version, 1)}
+	for requests := x.requests; ; {
+		var err error
+		select {
+		case requests <- request:
+			requests = nil
+			continue
+		case result := <-request.result:
+			return result, nil
+		case <-x.stopped:
+			err = errkind.Unavailablef("the script index has stopped")
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if requests != nil {
+			request.exporter.Release()
+		}
+		return nil, err
+	}
+}
+
+// deriveVersion returns the head plus one layer that leads to pin. It leaves the head unchanged, so that readers of old
+// pins cannot delay execution.
+func (x *Index) deriveVersion(pin *headertree.Node) (*version, error) {
+	head := x.head.Load()
+	if !head.isUsable() {
+		return nil, errkind.Unavailablef("this node is building its script index")
+	}
+	errTooFar := errkind.Unavailablef("the script index is at external height %d, too far from the pin at height %d", head.getBlock().Height(), pin.Height())
+	steps, isNear := listSteps(head.getBlock(), pin, x.limits.maxReaderWeight/minReaderBlockWeight)
+	if !isNear {
+		return nil, errTooFar
+	}
+	var entries []entry
+	weight := 0
+	for _, next := range steps {
+		changes, err := x.listChanges(next)
+		if err != nil {
+			return nil, err
+		}
+		if weight += max(len(changes), minReaderBlockWeight); weight > x.limits.maxReaderWeight {
+			return nil, errTooFar
+		}
+		entries = append(entries, changes...)
+	}
+	added, err := x.buildMemoryLayer(pin, entries)
+	if err != nil {
+		return nil, err
+	}
+	derived := head.addLayer(added)
+	x.versions.Add(pin.Hash(), derived)
+	return derived, nil
+}
+
+// step applies the changes of block with sign, and leads to destination.
+type step struct {
+	block, destination *headertree.Node
+	sign               int64
+}
+
+// listSteps returns the way from source to destination, or false if it has more than maxCount steps.
+func listSteps(source, destination *headertree.Node, maxCount int) (steps []step, isNear bool) {
+	fork := headertree.FindFork(source, destination)
+	if source.Height()-fork.Height()+destination.Height()-fork.Height() > bitcoin.Height(maxCount) {
+		return nil, false
+	}
+	for block := source; block.Height() > fork.Height(); block = block.Parent() {
+		steps = append(steps, step{block, block.Parent(), -1})
+	}
+	for _, block := range headertree.ListPath(fork, destination) {
+		steps = append(steps, step{block, block, 1})
+	}
+	return steps, true
+}
+
+func (x *Index) listChanges(next step) ([]entry, error) {
+	added, removed, err := x.config.Outputs.ListChanges(next.block, x.config.LoadBlock)
+	hasher, entries := x.directory.newHasher(), make([]entry, 0, len(added)+len(removed))
+	appendEntries := func(records []*recordstore.Record, sign int64) {
+		for _, record := range records {
+			entries = append(entries, hasher.newOutputEntry(record, sign))
+		}
+	}
+	appendEntries(added, next.sign)
+	appendEntries(removed, -next.sign)
+	return entries, err
+}
+
+func (x *Index) buildMemoryLayer(block *headertree.Node, entries []entry) (layer, error) {
+	built, err := buildMemoryTable(len(entries)*(typicalEntryBytes+5), func(writer *tableWriter) error { return writeSorted(writer, entries) })
+	return layer{table: built, block: block, weight: max(len(entries), x.limits.minBlockWeight)}, err
+}
+
+// recordDamage makes the follower rebuild damaged, if err is errDamaged, and reports whether it is.
+func (x *Index) recordDamage(damaged *version, err error) bool {
+	isDamage := errors.Is(err, errDamaged)
+	if isDamage && damaged != nil && !damaged.isDamaged.Swap(true) {
+		x.config.Logger.Warn("discarding the script index", "reason", err)
+	}
+	return isDamage
+}
