@@ -28,6 +28,7 @@ func TestLatencyAcrossEpochChanges(t *testing.T) {
 }
 
 func TestLeaderThatOmitsAChangeIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := startRegions(t, func(config *simulation.Config) { config.ValidatorCount, config.MaxValidatorCount = 7, 7 })
 	for _, index := range s.GetLeaders().Leaders[:2] {
 		s.SetPoolLie(index, simulation.DelayTransactions, 0)

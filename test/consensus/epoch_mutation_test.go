@@ -9,6 +9,7 @@ func omitSignedEpoch(prefix string) mutation {
 }
 
 func TestPlantedEpochBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	const boundaryFile, verifyChange = "node/ordering/boundary.go", "network.VerifyChange(payload.Change)"
 	for name, test := range map[string]struct {
 		mutation

@@ -24,9 +24,13 @@ var (
 	stopPattern = flag.String("stop-at", "^$", "skip the remaining seeds after a failure that matches this pattern")
 )
 
-func TestRandomFaults(t *testing.T) { runSeeds(t, simulation.RunSeed) }
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, simulation.RunSeed)
+}
 
 func TestRandomEpochs(t *testing.T) {
+	t.Parallel()
 	var endCount atomic.Int64
 	t.Cleanup(func() { t.Logf("%d epochs ended", endCount.Load()) })
 	runSeeds(t, func(seed uint64, trace io.Writer) error {

@@ -45,12 +45,14 @@ func setPoolLies(s *simulation.Simulation, leaderCount int, lie simulation.PoolL
 }
 
 func TestHealthyNetworkBroadcastsNoTransaction(t *testing.T) {
+	t.Parallel()
 	m := measureInclusion(t, startLoadedRegions(t, smallValidatorCount), "healthy", 3*time.Second)
 	require.Zero(t, m.LateCount+m.RefusedCount+m.TermChangeCount)
 	require.Less(t, m.P99, 450*time.Millisecond)
 }
 
 func TestLeadersThatMistreatTransactionsAreReplaced(t *testing.T) {
+	t.Parallel()
 	for lie := range simulation.FrameLeader {
 		t.Run(fmt.Sprint(lie), func(t *testing.T) {
 			s := startLoadedRegions(t, smallValidatorCount)
@@ -74,6 +76,7 @@ var delayingLies = map[string]struct {
 }
 
 func TestLeaderThatKeepsItsTermDelaysReceiptsByLessThanTheTarget(t *testing.T) {
+	t.Parallel()
 	for name, lie := range delayingLies {
 		// At the higher rate validators execute for 55% of the time, as four-core VMs do at the mission's rate.
 		for _, rate := range []int{missionRate, 4400} {
@@ -97,6 +100,7 @@ func TestLeaderThatKeepsItsTermDelaysReceiptsByLessThanTheTarget(t *testing.T) {
 }
 
 func TestDelayingLeaderCostsEachValidatorLittle(t *testing.T) {
+	t.Parallel()
 	s := startLoadedRegions(t, validatorCount)
 	setPoolLies(s, 1, simulation.ServeFewValidators, 300*time.Millisecond)
 	m := measureInclusion(t, s, "onset", 3*time.Second)
@@ -107,6 +111,7 @@ func TestDelayingLeaderCostsEachValidatorLittle(t *testing.T) {
 }
 
 func TestEntryValidatorsCannotFrameAnHonestLeader(t *testing.T) {
+	t.Parallel()
 	s := startLoadedRegions(t, smallValidatorCount)
 	setPoolLies(s, 0, simulation.FrameLeader, 0)
 	m := measureInclusion(t, s, "framing", 6*time.Second)
@@ -115,6 +120,7 @@ func TestEntryValidatorsCannotFrameAnHonestLeader(t *testing.T) {
 }
 
 func TestOverloadKeepsTheLeaderAndServesHigherTips(t *testing.T) {
+	t.Parallel()
 	const duration = 5 * time.Second
 	s := startLoadedRegions(t, smallValidatorCount)
 	setPoolLies(s, 0, simulation.FrameLeader, 0)

@@ -75,6 +75,7 @@ func measureWindow(t *testing.T, s *simulation.Simulation, name string, duration
 
 // The limits are in simulated time, so the speed of the machine does not matter.
 func TestAdjacentLeadersFailAtOnce(t *testing.T) {
+	t.Parallel()
 	s := startRegions(t)
 	require.Less(t, measureWindow(t, s, "healthy", 3*time.Second).P99, time.Second)
 	crashValidators(s, s.GetLeaders().Leaders[:faultyCount])
@@ -83,6 +84,7 @@ func TestAdjacentLeadersFailAtOnce(t *testing.T) {
 }
 
 func TestAdjacentLeadersVoteButNeverPropose(t *testing.T) {
+	t.Parallel()
 	s := startRegions(t)
 	for _, index := range s.GetLeaders().Leaders[:3] {
 		s.SetLie(index, simulation.NeverPropose)

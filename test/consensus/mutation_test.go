@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -16,7 +18,11 @@ type mutation struct {
 	path, original, replacement string
 }
 
-const votingFile = "node/consensus/simplex/voting.go"
+const (
+	votingFile = "node/consensus/simplex/voting.go"
+	// maxMutatedThreadCount bounds the memory of the mutated runs, which all run at once on a large machine.
+	maxMutatedThreadCount = 4
+)
 
 var (
 	finalizeAfterNullify = mutation{votingFile, "	if m.isTermEnded() {\n		return\n	}\n", `if m.isTermEnded() {
@@ -28,9 +34,10 @@ var (
 	nullifyAfterFinalize = mutation{votingFile, "m.castVote(NewNullifyBallot(m.notarized.View+1", "m.signed.finalizedView = 0; m.castVote(NewNullifyBallot(m.finalized.View+1"}
 )
 
-// runMutated runs this package's tests against the mutated source, which only the compiler sees.
+// runMutated runs this package's tests against the mutated source, which only the compiler sees. It marks t as parallel.
 func runMutated(t *testing.T, m mutation, testArguments ...string) (output string, err error) {
 	t.Helper()
+	t.Parallel()
 	path, err := filepath.Abs(filepath.Join("..", "..", "internal", m.path))
 	require.NoError(t, err)
 	source, err := os.ReadFile(path)
@@ -44,12 +51,14 @@ func runMutated(t *testing.T, m mutation, testArguments ...string) (output strin
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
-	arguments := append([]string{"test", "-vet=off", "-overlay", overlayPath, "."}, testArguments...)
+	parallelFlag := fmt.Sprintf("-parallel=%d", min(runtime.GOMAXPROCS(0), maxMutatedThreadCount))
+	arguments := append([]string{"test", "-vet=off", "-timeout=40m", parallelFlag, "-overlay", overlayPath, "."}, testArguments...)
 	combined, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
 	return string(combined), err
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		mutation
 		expectedViolation string

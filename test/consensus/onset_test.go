@@ -15,6 +15,7 @@ var onsetCount = flag.Uint64("onsets", 1, "number of seeds of TestOnsetOfValidat
 
 // The Byzantine validators are the first of the only order that the genesis file reveals, and also the leader and its successor.
 func TestOnsetOfValidatorsChosenFromTheGenesis(t *testing.T) {
+	t.Parallel()
 	lies := []simulation.Lie{simulation.NeverPropose, simulation.WithholdPayload, simulation.ProposeTwice, simulation.WithholdPayload}
 	for seed := *firstSeed; seed < *firstSeed+*onsetCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

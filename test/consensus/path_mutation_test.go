@@ -72,6 +72,7 @@ func setDutyWait(wait time.Duration) func(*transactionpath.Ordering) {
 }
 
 func TestPathPropertiesCatchPlantedBugs(t *testing.T) {
+	t.Parallel()
 	const duration = 6 * second
 	newScenario := func(rate float64, faults ...fault) scenario {
 		return scenario{

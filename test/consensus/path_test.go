@@ -67,6 +67,7 @@ func runScenario(t testing.TB, scenario simulation.Scenario) simulation.Result {
 }
 
 func TestPathRandomLoad(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*pathSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

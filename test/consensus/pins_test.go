@@ -72,6 +72,7 @@ func listLiars(leaders []quorum.ValidatorIndex, leaderCount int) []quorum.Valida
 }
 
 func TestOnlyALeaderThatOmitsCertifiedPinsIsReplaced(t *testing.T) {
+	t.Parallel()
 	checkPinFaults(t, smallValidatorCount, 30)
 }
 

@@ -48,6 +48,7 @@ func TestExhaustiveSearch(t *testing.T) {
 }
 
 func TestSearchCatchesPlantedBugs(t *testing.T) {
+	t.Parallel()
 	const nullifiedFinalView = `\(nullify .*\) covers \(finalize 1\.0`
 	for name, test := range map[string]struct {
 		mutation
