@@ -88,7 +88,10 @@ func (b *steadyBuilder) takeCoins(count int) ([]Coin, error) {
 		if coin != nil {
 			inputs, emptyCount = append(inputs, *coin), 0
 		} else if emptyCount++; emptyCount == len(b.queues) {
-			b.Cursors, b.cursorOutputs = initialCursors, [QueueCount]*Outputs{}
+			// Without a coin to return, the cursors stay at the end. Otherwise each block would read all its ancestors again.
+			if len(inputs) > 0 {
+				b.Cursors, b.cursorOutputs = initialCursors, [QueueCount]*Outputs{}
+			}
 			return nil, nil
 		}
 	}

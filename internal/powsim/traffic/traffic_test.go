@@ -177,3 +177,17 @@ func TestExtremeShapesNeverLoseOutputsOfASmallSetOrExceedTheWeight(t *testing.T)
 		require.GreaterOrEqual(t, len(m.unspent), initialCount)
 	})
 }
+
+func TestChainWithoutBackgroundOutputsReadsOnlyRecentBlocks(t *testing.T) {
+	request := Request{TransactionCount: 20, MaxWeight: 1 << 20, Random: rand.New(rand.NewPCG(1, 1))}
+	request.LoadOutputs = func(height bitcoin.Height) (*Outputs, error) {
+		require.Equal(t, request.Height-1, height)
+		return &Outputs{}, nil
+	}
+	for request.Height = 1; request.Height < 10; request.Height++ {
+		batch, err := Generate(request)
+		require.NoError(t, err)
+		require.Empty(t, batch.Txids)
+		request.ParentCursors = batch.Cursors
+	}
+}
