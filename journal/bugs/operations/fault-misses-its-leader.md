@@ -25,7 +25,7 @@ A term can still end between the selection and the leader's next proposal, which
 
 Handing the leadership back to a liar that lost it. The harness cannot tell quickly whether the lie itself ended the term, so it would add terms to the faults that work.
 
-## Still open
+## It was not enough
 
 On a host with up to 44% steal, the scenario later failed with `junk_payloads is 2, expected at least 3` in the fault `lying`. Every promise held, and no transaction failed. The liar led, but built only two payloads before its term ended.
-The logs are gone, so the cause of that end is unknown. The evidence of a fault with `leaders` still depends on a term that a slow host can end at any time.
+The logs are gone, so the cause of that end is unknown. The harness [now hands the leadership back](faults-without-evidence.md), after waiting for the counts to be saved.

@@ -10,6 +10,11 @@ and the test's timeout of 5 minutes ended the loop.
 The liar is the leader's successor. If a timeout ends the leader's term, the liar leads for `term_duration`, which is also 5 minutes. A leader forwards nothing, so it has nothing to drop.
 The validators' logs of the failed run are gone, but a copy of the case that first makes the liar lead has the same symptom: 243 receipts in 25 s, and no lie.
 
-## Not fixed yet
+## Fix
 
-`checkMultiClientGetsReceipts` should pause a leading liar until another validator leads. `checkHonestLeaderKeepsItsTerm` waits for an honest leader in the same way, and needs the same change.
+The test was wrong. `assignLiarRole` pauses leaders, the liar included, until the liar leads or until it does not. Four waits depended on a role that a timeout can change, and now restore it:
+the loop of `dropped_transactions`, the wait for an honest leader, the execution of a withheld transaction, and the wait for the evidence of any lie. No assertion changed.
+
+## Evidence
+
+With the liar made leader before each of the seven cases after `twins`, the list `voters and entry validators` passed in 154 s, on 8 cores that it shared with two scenarios. One run.
