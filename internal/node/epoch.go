@@ -213,6 +213,7 @@ func (v *validator) wireOrdering(e *epoch) (err error) {
 	e.ordering = v.path.NewOrdering(transactionpath.Epoch{
 		Network: e.network, Self: e.self, Log: v.payloads, Executor: measuredExecutor{v.chain, v.metrics},
 		Pins: e.pins, Anchors: e.anchors, Changes: e.changes, Acknowledgements: e.checkpoints.GetAcknowledgements(), GetNetworkTime: e.clock.Now,
+		GetCertified: e.checkpoints.Certified().Load,
 	})
 	e.engine, err = v.hooks.NewEngine(v.getParts(e))
 	return err

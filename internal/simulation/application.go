@@ -89,6 +89,7 @@ func (p *process) startApplication(previous *process) {
 		Network: p.network, Self: p.self, Log: services{p}, Executor: services{p},
 		Pins: pinSource{services{p}}, Anchors: emptyAnchors{}, Changes: changeSource{p}, GetNetworkTime: p.getPayloadClock,
 		Acknowledgements: checkpoint.Acknowledgements{GetLatest: p.certifier.NetworkCertified, GetFinalized: p.getLastDelivered, Send: p.reportAcknowledgement},
+		GetCertified:     p.certifier.Certified,
 	})
 	p.ordering.Application.Mempool = lyingMempool{p.ordering.Application.Mempool, p}
 	p.ordering.Application.GetAcknowledgement = p.withholdAcknowledgements(p.ordering.Application.GetAcknowledgement)
@@ -99,6 +100,7 @@ func (p *process) buildPayload(parentEncoding []byte) []byte {
 	if encoding := p.buildSecondChange(parentEncoding); encoding != nil {
 		return encoding
 	}
+	p.observeProposer()
 	p.isBuilding = true
 	encoding, err := p.ordering.Application.BuildPayload(context.Background(), parentEncoding)
 	p.isBuilding = false

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -47,6 +49,13 @@ func (p *process) observeTerm() {
 	}
 }
 
+// observeProposer corrects the leader of a term whose first report preceded the finalization of a new seed.
+func (p *process) observeProposer() {
+	if terms := p.observer.terms; len(terms) > 0 && terms[len(terms)-1].number == p.leaders.Term {
+		terms[len(terms)-1].leader = p.self
+	}
+}
+
 func (p *process) observeUnfitness() {
 	if terms := p.observer.terms; len(terms) > 0 && terms[len(terms)-1].leader == p.self {
 		terms[len(terms)-1].wasUnfit = true
@@ -68,6 +77,10 @@ func (r *scenarioRun) isSlow(h *host) bool {
 }
 
 func (r *scenarioRun) recordBlocks() {
+	senders := make(map[common.Hash]uint64)
+	for _, submission := range r.record.Submissions {
+		senders[submission.Hash] = submission.Sender
+	}
 	for index, executedAt := range r.observer.executedAt {
 		finalized := r.history.chain[index]
 		if finalized.deliveredAt < warmUpTime {
@@ -77,7 +90,8 @@ func (r *scenarioRun) recordBlocks() {
 		recorded := pathcheck.Block{FinalizedAt: finalized.deliveredAt - warmUpTime, ExecutedAt: executedAt - warmUpTime, BaseFee: block.BaseFee().Int64()}
 		for index, transaction := range block.Transactions() {
 			recorded.Transactions = append(recorded.Transactions, pathcheck.PaidTransaction{
-				Hash: transaction.Hash(), Tip: min(transaction.GasTipCap().Int64(), transaction.GasFeeCap().Int64()-recorded.BaseFee), Work: r.computeAccrualTime(block.Works[index].Work),
+				Hash: transaction.Hash(), Sender: senders[transaction.Hash()],
+				Tip: min(transaction.GasTipCap().Int64(), transaction.GasFeeCap().Int64()-recorded.BaseFee), Work: r.computeAccrualTime(block.Works[index].Work),
 			})
 		}
 		r.record.Blocks = append(r.record.Blocks, recorded)

@@ -103,6 +103,7 @@ func (c Scenario) Run() (Result, error) {
 		clients: clients{random: rand.New(rand.NewPCG(c.Seed, 4)), pendingCounts: make(map[uint64]int)},
 	}
 	r.record.Capacity, r.record.Duration = c.ComputeCapacity(), c.Duration
+	r.record.BlockInterval, r.record.Window = r.config.BlockInterval, r.network.GetCapacity(r.config.BlockInterval).Window
 	if err := r.RunFor(warmUpTime); err != nil {
 		return Result{}, err
 	}
@@ -176,15 +177,16 @@ func (r *scenarioRun) startFault(fault Fault) {
 	}
 }
 
-// faultNextLeaders applies fault to each leader until lastTermCount terms have started.
+// faultNextLeaders applies fault to each leader until lastTermCount terms have started, and to at most ElectedCount.
 func (r *scenarioRun) faultNextLeaders(fault Fault, lastTermCount int) {
 	const pollInterval = time.Millisecond
 	terms := r.observer.terms
-	if len(terms) > lastTermCount || r.getElapsed() >= fault.To {
+	if len(terms) > lastTermCount || fault.ElectedCount == 0 || r.getElapsed() >= fault.To {
 		return
 	}
 	if leader := r.hosts[terms[len(terms)-1].leader]; r.isWorking(leader) {
 		r.applyFault(fault, leader)
+		fault.ElectedCount--
 	}
 	r.scheduleAfter(pollInterval, func() { r.faultNextLeaders(fault, lastTermCount) })
 }

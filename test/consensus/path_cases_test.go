@@ -164,7 +164,7 @@ func listPathCases() map[string]pathCase {
 			scenario: editScenario(newMission(10*second, []stream{{Name: "overload", From: second, To: 10 * second, Rate: 6000, Tip: idleTip}, highestTips}), func(c *scenario) {
 				c.Machines = repeatMachine(smallValidatorCount, 4, 0.55)
 			}),
-			check: requireP99("highest tips", 0, 2*second), knownFailure: "property 3: .* cause resigned|p99 of highest tips",
+			check: requireP99("highest tips", 0, 2*second),
 		},
 		"one key outbids everyone": {
 			scenario: editScenario(newMission(8*second, []stream{
@@ -187,20 +187,19 @@ func listPathCases() map[string]pathCase {
 			scenario: editScenario(newMission(16*second, nil, fault{From: second, To: 16 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
 				c.Machines, c.Streams[0].Rate = repeatMachine(smallValidatorCount, 8, 0.25), 800
 			}),
-			check: requireP99("users", 0, 8*second), knownFailure: "property 2|p99 of users",
+			check: requireP99("users", 0, 8*second),
 		},
 		"three censoring leaders": {
 			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
 		},
 		"49 costly liars of 150": {
-			scenario: scenario{
-				Machines: drawClusterMachines(validatorCount), HasRegions: true, TransactionScale: 8, Duration: 20 * second, Streams: []stream{newUsers(20 * second)},
-				Faults: []fault{{From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector}},
-			},
-			check: requireP99("users", 2*second, 4*second), knownFailure: "property 3|p99 of users",
+			scenario: newCluster(20*second, fault{
+				From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector,
+			}),
+			check: requireP99("users", 2*second, 4*second), knownFailure: "p99 of users",
 		},
 		"repeated overloads and leader failures on 2 cores": {
-			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property [2-5]|p99 of highest tips",
+			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property 5: in an overload|p99 of highest tips",
 		},
 
 		"1 junk raises no base fee": {scenario: newMission(8*second, nil, newLiars(8*second, simulation.JunkPayloads)), check: requireMinimumBaseFee},
@@ -232,11 +231,11 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 leaders hang while bots outbid everyone": {
 			scenario: newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true}),
-			check:    requireP99("users", 0, 4*second), knownFailure: "property 3: .* cause resigned",
+			check:    requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload",
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
-		}), knownFailure: "property 3: .* cause resigned", extraSeedCount: 1},
+		}), knownFailure: "property 5: in an overload", extraSeedCount: 1},
 		"6 stale acknowledgements": {
 			scenario: newMission(10*second, nil, newLiars(10*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
 		},

@@ -25,6 +25,8 @@ const (
 	maxProposals = 16
 	// maxPollInterval is twice the period of FindOldestDuty. For the rest of a longer interval this validator was not running.
 	maxPollInterval = 100 * time.Millisecond
+	// A leader acknowledges a block once it has executed it, and may be toleratedSlowdown times slower than this validator.
+	toleratedSlowdown = 2
 )
 
 // Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.
@@ -55,7 +57,9 @@ type Config struct {
 	// Changes and Acknowledgements may be nil.
 	Changes, Acknowledgements Source
 	GetTransactionWait        func() time.Duration
-	NextLeaders               func(count int) []quorum.ValidatorIndex
+	// GetExecutionExcess returns how much longer than at the network's rates this validator takes to execute a window. It may be nil.
+	GetExecutionExcess func() time.Duration
+	NextLeaders        func(count int) []quorum.ValidatorIndex
 	// GetNetworkHeight returns a height that an honest validator has reached.
 	GetNetworkHeight func() protocol.Height
 }
@@ -124,6 +128,9 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 		if timer.isReportDue(t.runningTime, backlog.TransferTime) && !slices.ContainsFunc(proposals, backlog.isPendingIn) {
 			timer.source.SendReport(leaders[0], backlog.EncodeReport())
 			timer.reportedAt = t.runningTime
+		}
+		if timer.cause == consensus.CauseAcknowledgement && t.config.GetExecutionExcess != nil {
+			wait -= toleratedSlowdown * t.config.GetExecutionExcess()
 		}
 		if wait > oldest.Wait {
 			oldest = consensus.Duty{Cause: timer.cause, Wait: wait}

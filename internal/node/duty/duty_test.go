@@ -32,20 +32,20 @@ func (s *fakeSource) SendReport(leader quorum.ValidatorIndex, _ []byte) {
 
 // harness is validator 0, which receives a proposal before each poll.
 type harness struct {
-	tracker         *Tracker
-	pins, anchors   fakeSource
-	leader          quorum.ValidatorIndex
-	now             time.Duration
-	transactionWait time.Duration
-	proposal        protocol.Payload
-	networkHeight   protocol.Height
-	isStalled       bool
+	tracker                         *Tracker
+	pins, anchors, acknowledgements fakeSource
+	leader                          quorum.ValidatorIndex
+	now                             time.Duration
+	transactionWait                 time.Duration
+	proposal                        protocol.Payload
+	networkHeight                   protocol.Height
+	isStalled                       bool
 }
 
 func newHarness() *harness {
 	h := &harness{leader: 1}
 	h.tracker = NewTracker(Config{
-		Pins: &h.pins, Anchors: &h.anchors, GetTransactionWait: func() time.Duration { return h.transactionWait },
+		Pins: &h.pins, Anchors: &h.anchors, Acknowledgements: &h.acknowledgements, GetTransactionWait: func() time.Duration { return h.transactionWait },
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{h.leader} },
 		GetNetworkHeight: func() protocol.Height { return h.networkHeight },
 	})
@@ -58,7 +58,7 @@ func (h *harness) pollUntil(end time.Duration) (oldest consensus.Duty) {
 		h.proposal.Height++
 		h.tracker.ObserveProposal(&h.proposal)
 		if !h.isStalled {
-			h.pins.SettledHeight, h.anchors.SettledHeight = h.proposal.Height, h.proposal.Height
+			h.pins.SettledHeight, h.anchors.SettledHeight, h.acknowledgements.SettledHeight = h.proposal.Height, h.proposal.Height, h.proposal.Height
 		}
 		oldest = h.tracker.FindOldestDuty(h.now)
 	}
@@ -77,6 +77,15 @@ func TestWaitStartsAtTheFirstReportWhichIsRepeatedForANewLeader(t *testing.T) {
 
 	h.transactionWait = time.Minute
 	require.Equal(t, consensus.Duty{Cause: consensus.CauseTransaction, Wait: time.Minute}, h.pollUntil(time.Second))
+}
+
+func TestSlowExecutionExtendsOnlyTheDutyToAcknowledge(t *testing.T) {
+	h := newHarness()
+	h.tracker.config.GetExecutionExcess = func() time.Duration { return 300 * time.Millisecond }
+	h.acknowledgements.AvailableHeight = 1
+	require.Equal(t, consensus.Duty{Cause: consensus.CauseAcknowledgement, Wait: 400 * time.Millisecond}, h.pollUntil(reportDelay+time.Second))
+	h.acknowledgements.IncludedHeight, h.pins.AvailableHeight = 1, 1
+	require.Equal(t, consensus.Duty{Cause: consensus.CausePin, Wait: time.Second}, h.pollUntil(h.now+reportDelay+time.Second))
 }
 
 func TestProposedDutyIsNotReported(t *testing.T) {

@@ -146,6 +146,9 @@ func TestLeaderIsUnfitWhileItStaysMoreThanAWindowBehind(t *testing.T) {
 	node.runFor(3 * time.Second)
 	require.False(t, node.path.IsUnfitToLead(), "one window, and empty payloads")
 	finalizePayloads(1, 1)
+	node.runFor(3 * time.Second)
+	require.False(t, node.path.IsUnfitToLead(), "no payload acknowledges the last block")
+	finalizePayloads(1, 0)
 	node.runFor(time.Second)
 	require.False(t, node.path.IsUnfitToLead(), "a short lag")
 	node.runFor(time.Second)
@@ -153,6 +156,26 @@ func TestLeaderIsUnfitWhileItStaysMoreThanAWindowBehind(t *testing.T) {
 	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
 	node.executePayload(unexecuted[0])
 	require.False(t, node.path.IsUnfitToLead())
+}
+
+func TestSuccessorThatLacksTheLatestPayloadsIsUnfit(t *testing.T) {
+	node := newModelNode(t, 1)
+	node.networkHeight = 100
+	node.runFor(2 * time.Second)
+	require.True(t, node.path.IsUnfitToLead())
+}
+
+func TestLeaderAcknowledgesOnlyItsOwnExecutionIfBlocksAreFullOrItLags(t *testing.T) {
+	node := newModelNode(t, 0)
+	selectLead := func(networkLead protocol.Height) protocol.Height {
+		var latest, executed protocol.CertifiedCheckpoint
+		executed.Height, latest.Height = node.tip.Height, node.tip.Height+networkLead
+		return node.path.selectAcknowledgement(latest, executed).Height - node.tip.Height
+	}
+	require.EqualValues(t, 6, selectLead(6))
+	require.Zero(t, selectLead(7))
+	node.commitFullBlocks(time.Second, 1)
+	require.Zero(t, selectLead(1))
 }
 
 // largeWeight is that of a transaction with largeDataBytes.

@@ -17,7 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// maxLagDuration is the time for which a leader's execution may stay more than a window behind that of f+1 validators.
+// maxLagDuration is the time for which a leader's execution may stay more than a window behind.
 const maxLagDuration = 2 * time.Second
 
 // LeaderPool is the Path in which entry nodes forward to the leader's pool.
@@ -33,9 +33,11 @@ type LeaderPool struct {
 	validatorCount, self atomic.Int64
 	// isLeading dates from the last tick.
 	isLeading bool
-	// currentAt is the time of the last tick at which execution was within a window of the network's.
+	// currentAt is the time of the last tick at which execution was at most a window behind.
 	currentAt time.Time
 	isLagging atomic.Bool
+	// acknowledgedHeight is the highest of the payloads that this node has built, verified or stored.
+	acknowledgedHeight atomic.Uint64
 }
 
 var _ Path = (*LeaderPool)(nil)
@@ -123,8 +125,11 @@ func (p *LeaderPool) Tick() (deadline time.Time, err error) {
 }
 
 func (p *LeaderPool) updateLag() {
-	now := p.config.Now()
-	if !p.IsBehind(p.config.GetNetworkHeight()) {
+	now, height := p.config.Now(), p.config.GetNetworkHeight()
+	if p.isLeading { // The window bounds the work above the acknowledged height.
+		height = min(height, protocol.Height(p.acknowledgedHeight.Load()))
+	}
+	if !p.IsBehind(height) {
 		p.currentAt = now
 	}
 	p.isLagging.Store(now.Sub(p.currentAt) >= maxLagDuration)
@@ -136,13 +141,19 @@ func (p *LeaderPool) IsUnfitToLead() bool { return p.isLagging.Load() }
 // ObservePayload implements ordering.Mempool.
 func (p *LeaderPool) ObservePayload(payload *protocol.SealedPayload) {
 	p.Pool.ObservePayload(payload)
-	p.monitor.ObservePayload(payload)
+	p.recordHeights(payload)
 }
 
 // FinalizePayload implements ordering.Mempool.
 func (p *LeaderPool) FinalizePayload(payload *protocol.SealedPayload) {
 	p.Pool.FinalizePayload(payload)
+	p.recordHeights(payload)
+}
+
+func (p *LeaderPool) recordHeights(payload *protocol.SealedPayload) {
 	p.monitor.ObservePayload(payload)
+	// The next payload repairs a lost update.
+	p.acknowledgedHeight.Store(max(p.acknowledgedHeight.Load(), uint64(p.GetCapacity().GetAcknowledgedHeight(&payload.PayloadHeader))))
 }
 
 // ObserveConnection implements Path.
@@ -157,16 +168,29 @@ func (p *LeaderPool) ObserveLeaders(uint64) {
 // CountLateTransactions returns how often this node has sent a transaction to witnesses.
 func (p *LeaderPool) CountLateTransactions() uint64 { return p.monitor.CountLateTransactions() }
 
+// selectAcknowledgement makes the window follow this leader's execution, which validation slows down. Otherwise the fastest
+// f+1 validators would set the pace, and the leader would fall behind in every overload of machines below the rates.
+// While blocks have room, a short lag withholds nothing.
+func (p *LeaderPool) selectAcknowledgement(latest, executed protocol.CertifiedCheckpoint) protocol.CertifiedCheckpoint {
+	if !p.IsCongested() && !p.IsBehind(latest.Height) {
+		return latest
+	}
+	return executed
+}
+
 // NewOrdering implements Path.
 func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	duties := duty.NewTracker(duty.Config{
 		Self: epoch.Self, Pins: epoch.Pins, Anchors: epoch.Anchors, Changes: epoch.Changes, Acknowledgements: epoch.Acknowledgements,
-		GetTransactionWait: p.monitor.GetWait, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
+		GetTransactionWait: p.monitor.GetWait, GetExecutionExcess: p.monitor.GetExecutionExcess, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
 	})
 	application := &ordering.Application{
 		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: p, Executor: epoch.Executor,
 		Now: epoch.GetNetworkTime, ObserveProposal: duties.ObserveProposal, GetPendingChange: epoch.Changes.GetPendingChange,
-		GetAcknowledgement: epoch.Acknowledgements.GetAcknowledgement, IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
+		GetAcknowledgement: func() protocol.CertifiedCheckpoint {
+			return p.selectAcknowledgement(epoch.Acknowledgements.GetAcknowledgement(), epoch.GetCertified())
+		},
+		IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
 }

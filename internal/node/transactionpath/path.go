@@ -82,6 +82,8 @@ type Epoch struct {
 	Anchors          Anchors
 	Changes          Changes
 	Acknowledgements Acknowledgements
+	// GetCertified returns the highest checkpoint with f+1 votes whose block this node has executed.
+	GetCertified func() protocol.CertifiedCheckpoint
 	// GetNetworkTime is the clock of payload timestamps.
 	GetNetworkTime func() time.Time
 }

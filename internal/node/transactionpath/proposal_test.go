@@ -130,6 +130,20 @@ func TestLateTransactionIsAddedWhateverTheEstimatesSay(t *testing.T) {
 	require.ElementsMatch(t, [][]byte{overestimated[1], late}, node.proposePayload(node.tip.Height).Transactions)
 }
 
+func TestLateTransactionsExtendATipListThatRanOut(t *testing.T) {
+	node := newModelNode(t, 0)
+	const expectedCost = 40 * time.Millisecond
+	node.teachCosts(expectedCost)
+	setClass := func(spec *mempooltest.Transaction) { spec.Callee = uint64(expectedCost) }
+	node.forwardTransactions(1, node.newTransactions(10, newSender, 0, 2*expectedCost, setClass)...)
+	late := node.newTransactions(30, newSender, 9, time.Millisecond, setClass)
+	node.queueTransactions(mempool.KindRelayed, 2, late...)
+	node.validateQueued()
+	require.True(t, node.capacity.IsFull(node.commitProposal().GetUsage()))
+	next := node.proposePayload(node.tip.Height)
+	require.Contains(t, next.Transactions[:next.CountTipEntries()], late[len(late)-1])
+}
+
 func TestCostlyTransactionsNeitherStarveNorAreStarved(t *testing.T) {
 	const costliest = 220 * time.Millisecond
 	countBlocksUntilExecution := func(node *modelNode, awaited []byte, addLoad func()) (count int) {

@@ -16,7 +16,7 @@ const (
 
 // newFullRecord has one term, whose blocks are each filled by one transaction with tip 10 while the base fee rises.
 func newFullRecord() *Record {
-	r := &Record{Capacity: 1, Duration: testDuration, Terms: []Term{{EndedAt: testDuration}}}
+	r := &Record{Capacity: 1, BlockInterval: testInterval, Window: 6 * testInterval, Duration: testDuration, Terms: []Term{{EndedAt: testDuration}}}
 	for at := testInterval; at <= testDuration; at += testInterval {
 		paid := PaidTransaction{Hash: common.BigToHash(big.NewInt(int64(at))), Tip: 10, Work: testInterval}
 		r.Blocks = append(r.Blocks, Block{FinalizedAt: at, ExecutedAt: at, BaseFee: int64(at), Transactions: []PaidTransaction{paid}})
@@ -71,6 +71,23 @@ func TestRefusalNeedsRecentFullBlocksOrALimit(t *testing.T) {
 	require.NoError(t, checkRefusal(Submission{AnsweredAt: 3 * time.Second}))
 	require.NoError(t, checkRefusal(Submission{AnsweredAt: 5 * time.Second, SenderPendingCount: maxSenderPendingCount}))
 	require.ErrorContains(t, checkRefusal(Submission{AnsweredAt: 5 * time.Second}), "while blocks had room")
+}
+
+func TestLightSendersMayWaitOnlyBehindEachOther(t *testing.T) {
+	checkOverload := func(executedSender uint64) error {
+		r := newFullRecord()
+		r.Duration -= 2 * time.Second
+		for index := range r.Blocks {
+			r.Blocks[index].Transactions[0].Sender = executedSender
+			for sender := range uint64(heavySenderCount + 1) {
+				work := testInterval / time.Duration(1+sender)
+				r.Submissions = append(r.Submissions, &Submission{Sender: sender, Work: work, Weight: 1, SubmittedAt: r.Blocks[index].ExecutedAt})
+			}
+		}
+		return r.Check(FairOverload)
+	}
+	require.ErrorContains(t, checkOverload(0), "crowded the others out")
+	require.NoError(t, checkOverload(heavySenderCount+1))
 }
 
 func TestWindowCountsAFailureAsInfinite(t *testing.T) {

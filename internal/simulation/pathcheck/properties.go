@@ -33,8 +33,8 @@ const (
 const (
 	// checkStep is the distance between the starts of the intervals that a check examines.
 	checkStep = 500 * time.Millisecond
-	// maxWait is the longest wait in one term that needs no excuse. excusingShare of the capacity in that time is one.
-	maxWait       = 4 * time.Second
+	// A wait in one term needs an excuse after waitMargin and the execution of two windows. excusingShare of the capacity in that time is one.
+	waitMargin    = 2800 * time.Millisecond
 	excusingShare = 1.0 / 3
 	// Blocks have room unless paid work used fullShare of the capacity in one second of the last roomMemory.
 	fullShare  = 0.5
@@ -44,10 +44,11 @@ const (
 	// An overload offers overloadShare of the capacity. After overloadOnset, blocks must use peakShare of it in each overloadPeriod.
 	overloadShare, peakShare      = 1.2, 0.9
 	overloadOnset, overloadPeriod = 2 * time.Second, 3 * time.Second
-	// If all but the heavySenderCount heaviest senders offer at most lightShare of the capacity, 99% of their transactions execute within maxLightWait.
-	heavySenderCount = 16
-	lightShare       = 0.4
-	maxLightWait     = 1500 * time.Millisecond
+	// If all but the heavySenderCount heaviest senders offer at most lightShare of the capacity, 99% of their transactions execute
+	// within lightWaitIntervals and the execution of a window, or those senders get lightShare in that time.
+	heavySenderCount   = 16
+	lightShare         = 0.4
+	lightWaitIntervals = 9
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -105,10 +106,14 @@ func (c *checker) listBlocks(during interval) []Block {
 
 // measureUse returns the share of the capacity that executed work with at least minTip has used.
 func (c *checker) measureUse(during interval, minTip int64) float64 {
+	return c.measureShare(during, func(paid PaidTransaction) bool { return paid.Tip >= minTip })
+}
+
+func (c *checker) measureShare(during interval, isCounted func(PaidTransaction) bool) float64 {
 	var work time.Duration
 	for _, block := range c.listBlocks(during) {
 		for _, paid := range block.Transactions {
-			if paid.Tip >= minTip {
+			if isCounted(paid) {
 				work += paid.Work
 			}
 		}
@@ -118,6 +123,11 @@ func (c *checker) measureUse(during interval, minTip int64) float64 {
 
 func (c *checker) computeShare(work time.Duration, during interval) float64 {
 	return work.Seconds() / (during.end - during.start).Seconds() / c.Capacity
+}
+
+// computeWindowTime returns the time in which the machines execute a window.
+func (c *checker) computeWindowTime() time.Duration {
+	return time.Duration(float64(c.Window) / c.Capacity)
 }
 
 func (c *checker) checkAnswers() error {
@@ -146,7 +156,7 @@ type wait struct {
 }
 
 // listWaits returns the waits of at least maxWait.
-func (c *checker) listWaits() (waits []wait) {
+func (c *checker) listWaits(maxWait time.Duration) (waits []wait) {
 	accepted := slices.DeleteFunc(slices.Clone(c.Submissions), func(s *Submission) bool { return s.AcceptedAt == 0 })
 	slices.SortStableFunc(accepted, func(a, b *Submission) int {
 		return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.Nonce, b.Nonce))
@@ -174,7 +184,8 @@ func (c *checker) listWaits() (waits []wait) {
 }
 
 func (c *checker) checkWaits() error {
-	waits := c.listWaits()
+	maxWait := waitMargin + 2*c.computeWindowTime()
+	waits := c.listWaits(maxWait)
 	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(b.minTip, a.minTip) })
 	for _, term := range c.Terms {
 		for start := term.StartedAt; start+maxWait <= term.EndedAt; start += checkStep {
@@ -267,8 +278,11 @@ func (c *checker) checkLightSenders(during interval) error {
 	if c.computeShare(sumWork(light), during) > lightShare {
 		return nil
 	}
+	maxLightWait := lightWaitIntervals*c.BlockInterval + c.computeWindowTime()
+	isLight := func(paid PaidTransaction) bool { return !slices.Contains(heavy, paid.Sender) }
 	lateCount := sumWeights(slices.DeleteFunc(slices.Clone(light), func(s *Submission) bool {
-		return s.IsEntrySlow || c.getExecutionTime(s) <= s.SubmittedAt+maxLightWait
+		allowed := interval{s.SubmittedAt, s.SubmittedAt + maxLightWait}
+		return s.IsEntrySlow || c.getExecutionTime(s) <= allowed.end || c.measureShare(allowed, isLight) >= lightShare
 	}))
 	if count := sumWeights(light); lateCount > count/100 {
 		return fmt.Errorf("%d senders crowded the others out during %s: %d of their %d transactions did not execute within %s", len(heavy), during, lateCount, count, maxLightWait)

@@ -44,9 +44,10 @@ type Submission struct {
 
 // PaidTransaction is an executed transaction of any origin.
 type PaidTransaction struct {
-	Hash common.Hash
-	Tip  int64
-	Work time.Duration
+	Hash   common.Hash
+	Sender uint64
+	Tip    int64
+	Work   time.Duration
 }
 
 // Block is a finalized block that f+1 validators have executed. Its times are the first on any honest validator.
@@ -77,6 +78,8 @@ func (t Term) isHonestLeaderReplaced() bool {
 type Record struct {
 	// Capacity is the share of the network's rates that the machines of q validators sustain as leaders, at most 1.
 	Capacity float64
+	// BlockInterval and Window are the limits of the network.
+	BlockInterval, Window time.Duration
 	// Duration is that of the load. The record continues until every client has an answer, or until a timeout.
 	Duration    time.Duration
 	Submissions []*Submission

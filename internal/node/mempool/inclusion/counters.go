@@ -48,10 +48,11 @@ type tipLevel struct {
 
 // blockFacts is what the duty rule reads from an executed block. It is equal on all validators, apart from observedAt.
 type blockFacts struct {
-	isFull             bool
-	duration           time.Duration
-	acknowledgedHeight protocol.Height
-	observedAt         time.Time
+	isFull              bool
+	duration            time.Duration
+	acknowledgedHeight  protocol.Height
+	observedAt          time.Time
+	cost, executionTime time.Duration
 	// gasRoom and byteRoom are what the block left of the limits. Under low limits, a block that is not full can lack room for a large transaction.
 	gasRoom  uint64
 	byteRoom int
@@ -64,6 +65,7 @@ func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, now time
 	facts := &blockFacts{
 		isFull: capacity.IsFull(usage), duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
 		acknowledgedHeight: capacity.GetAcknowledgedHeight(&block.Payload), observedAt: now,
+		cost: capacity.ComputeCost(usage.Paid), executionTime: block.ExecutionTime,
 	}
 	facts.gasRoom, facts.byteRoom = usage.GasLimit-usage.GasUsed, int(capacity.Limits.TransactionBytes)
 	for _, transaction := range block.Transactions() {

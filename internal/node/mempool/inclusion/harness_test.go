@@ -46,12 +46,13 @@ type harness struct {
 	now    time.Time
 	leader quorum.ValidatorIndex
 	// acknowledgementLag is the distance from a block to its acknowledged height.
-	acknowledgementLag protocol.Height
-	waiting            []mempool.Waiting
-	isRestricted       bool
-	sent               []sentMessage
-	senderCount        uint64
-	recoveryCount      int
+	acknowledgementLag           protocol.Height
+	waiting                      []mempool.Waiting
+	isRestricted                 bool
+	estimatedCost, executionTime time.Duration
+	sent                         []sentMessage
+	senderCount                  uint64
+	recoveryCount                int
 }
 
 // delegatedState gives every sender EIP-7702 code.
@@ -97,6 +98,8 @@ func (h *harness) CheckTransaction(*execution.Transaction) error { return nil }
 func (h *harness) IsRestricted(protocol.Height) bool             { return h.isRestricted }
 func (h *harness) GetLoad() float64                              { return 0 }
 
+func (h *harness) EstimateCost(*execution.Transaction) time.Duration { return h.estimatedCost }
+
 func (h *harness) runTick() {
 	_, err := h.Tick()
 	require.NoError(h.t, err)
@@ -110,7 +113,7 @@ func (h *harness) executeBlock(transactions ...[]byte) {
 	payload.AcknowledgedHeight = max(payload.AcknowledgedHeight, payload.Height-min(payload.Height, h.acknowledgementLag))
 	h.last = payload.Seal()
 	h.ObservePayload(h.last)
-	h.chain.Execute(h.last, 0)
+	h.chain.Execute(h.last, h.executionTime)
 }
 
 func (h *harness) addBlock(transactions ...[]byte) {

@@ -42,6 +42,7 @@ type Pool interface {
 	CheckTransaction(*execution.Transaction) error
 	IsRestricted(protocol.Height) bool
 	GetLoad() float64
+	EstimateCost(*execution.Transaction) time.Duration
 }
 
 // Monitor is one validator's part as an entry node of late transactions and as a witness. It is safe for concurrent use.
@@ -51,7 +52,7 @@ type Monitor struct {
 
 	// proposedHeight is that of the latest payload that this validator has built, verified or stored.
 	proposedHeight, lateCount atomic.Uint64
-	wait                      atomic.Int64
+	wait, executionExcess     atomic.Int64
 	hasLeaderChanged          atomic.Bool
 
 	mutex    sync.Mutex
@@ -69,6 +70,8 @@ type Monitor struct {
 	origins                 []originLimiters
 	reports                 []waitReport
 	relayedAt, nextUpdateAt time.Time
+	// relayShareUsedUntil is the time up to which the relays have used this witness's share of the leader.
+	relayShareUsedUntil time.Time
 }
 
 // New returns a monitor without late transactions.
@@ -106,6 +109,17 @@ func (m *Monitor) GetWait() time.Duration {
 	return time.Duration(m.wait.Load())
 }
 
+// GetExecutionExcess returns how much longer than at the network's rates this node took to execute the last window of work. It does not block.
+func (m *Monitor) GetExecutionExcess() time.Duration { return time.Duration(m.executionExcess.Load()) }
+
+func (m *Monitor) computeExecutionExcess() time.Duration {
+	var cost, executionTime time.Duration
+	for index := len(m.recentBlocks) - 1; index >= 0 && cost < m.capacity.Window; index-- {
+		cost, executionTime = cost+m.recentBlocks[index].cost, executionTime+m.recentBlocks[index].executionTime
+	}
+	return max(executionTime-cost, 0)
+}
+
 // CountLateTransactions returns how often this node has sent a transaction to witnesses.
 func (m *Monitor) CountLateTransactions() uint64 { return m.lateCount.Load() }
 
@@ -137,6 +151,7 @@ func (m *Monitor) Tick() (deadline time.Time, err error) {
 	if err := m.followChain(now); err != nil {
 		return deadline, err
 	}
+	m.executionExcess.Store(int64(m.computeExecutionExcess()))
 	m.declareLateSubmissions(now)
 	// The rest takes time for each witnessed transaction, and the pool requests many ticks.
 	if m.head == previousHead && now.Before(m.nextUpdateAt) && (!m.witnessed.hasAdditions || !m.mayRelay(now)) {

@@ -35,6 +35,36 @@ func TestWaitStartsThreeBlocksAfterTheRelayAndEndsWithTheNonce(t *testing.T) {
 	require.Empty(t, h.witnessed.byEncoding)
 }
 
+func TestBacklogIsRelayedInBatchesThatServeEveryEntryNode(t *testing.T) {
+	h := newHarness(t)
+	h.estimatedCost = time.Second
+	var backlog []spec
+	for range 40 {
+		backlog = append(backlog, spec{Sender: h.allocateSender(), Tip: 2 * ordinaryTip})
+	}
+	items := h.declareLate(backlog...)
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, items[:30]}}, h.sent, "the share of the 550 ms of this term")
+	lowTip := h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Tip: 1})
+	require.NoError(t, h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{lowTip}))
+
+	h.leader, h.now = 3, h.now.Add(time.Second)
+	h.runTick()
+	require.Equal(t, sentMessage{mempool.KindRelayed, 3, append(items[:7:7], lowTip)}, h.sent[1], "the share of one batch")
+	h.addBlock(h.sent[1].items...)
+	h.addEmptyBlocks(relayLeadBlocks)
+	require.Zero(t, h.GetWait(), "no wait starts before its relay")
+}
+
+func TestExecutionExcessCoversTheLastWindowOfWork(t *testing.T) {
+	h := newHarness(t)
+	h.executionTime = 3 * blockInterval
+	h.addFullBlocks(10, ordinaryTip)
+	require.Equal(t, 2*h.capacity.Window, h.GetExecutionExcess())
+	h.executionTime = blockInterval / 2
+	h.addFullBlocks(6, ordinaryTip)
+	require.Zero(t, h.GetExecutionExcess())
+}
+
 func TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader(t *testing.T) {
 	for name, test := range map[string]struct {
 		addBlocks func(*harness)

@@ -1,17 +1,14 @@
 package inclusion
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -27,10 +24,6 @@ const (
 	maxLateMessageRate = 512
 	// batchInterval is the least time between two relays of a witness, and between two late batches of an entry node.
 	batchInterval = 150 * time.Millisecond
-	// relayTimeout covers the way of a proposal to a witness, and the way of a relay into the leader's pool.
-	relayTimeout = 200 * time.Millisecond
-	// A relay is repeated every relayRepeatInterval, because a message can be lost and the leader's copy expires.
-	relayRepeatInterval = 2 * time.Second
 	// The state of a sender without a wait is read at every stateReadBlocks-th block, for changes that blocks do not show.
 	stateReadBlocks = 4
 )
@@ -124,37 +117,4 @@ func (m *Monitor) readSenders() error {
 		sender.updateValidity(height, mempool.ClampFee(m.head.BaseFee()), m.pool.IsRestricted(height))
 	}
 	return nil
-}
-
-func (m *Monitor) mayRelay(now time.Time) bool {
-	return now.Sub(m.relayedAt) >= batchInterval || m.relayedAt.Before(m.leaderChangedAt)
-}
-
-// relayTransactions sends the valid transactions that the leader has not had lately, and starts their waits.
-func (m *Monitor) relayTransactions(now time.Time) {
-	m.witnessed.hasAdditions = false
-	// The leader may be about to propose the next block, and proposes more during relayTimeout.
-	firstHeight := m.getKnownHeight() + 1 + protocol.Height((relayTimeout+m.capacity.BlockInterval-1)/m.capacity.BlockInterval)
-	var due []*witnessedTransaction
-	for _, sender := range m.witnessed.senders {
-		for _, t := range sender.transactions {
-			if t.validHeight == neverValid {
-				t.firstHeight = 0 // The leader may drop it meanwhile.
-			} else if t.firstHeight == 0 || now.Sub(t.relayedAt) >= relayRepeatInterval {
-				due, t.relayedAt, m.relayedAt = append(due, t), now, now
-				if t.firstHeight == 0 {
-					t.firstHeight = firstHeight
-				}
-			}
-		}
-	}
-	// The leader validates in this order. A sender's tips never rise, so its nonces stay in order.
-	slices.SortStableFunc(due, func(a, b *witnessedTransaction) int { return cmp.Compare(b.tip, a.tip) })
-	items := make([][]byte, len(due))
-	for index, t := range due {
-		items[index] = t.Raw
-	}
-	if m.leaders[0] != m.config.Self {
-		m.environment.SendItems(mempool.KindRelayed, items, m.leaders[0])
-	}
 }

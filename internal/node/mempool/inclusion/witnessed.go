@@ -91,7 +91,7 @@ type witnessedSet struct {
 	// inheritedHeight is the highest height that an earlier leader may have proposed. Such a payload may hold any
 	// transaction behind work that the current leader cannot estimate, so a block counts only if it acknowledges that height.
 	inheritedHeight protocol.Height
-	// hasAdditions is set by a new transaction, until the next relay.
+	// hasAdditions is set by a new transaction, until a relay leaves none behind.
 	hasAdditions bool
 }
 

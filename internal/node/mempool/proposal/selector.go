@@ -23,6 +23,10 @@ import (
 // full below one half and cut at zero, so both errors have the same margin. The reserve carries over, and costs no throughput.
 const reserveDivisor = 4
 
+// toleratedShortBlocks is the number of blocks with room that witnesses tolerate. A leader whose results come later
+// than that cannot wait for them, and adds the late entries to one of that many proposals.
+const toleratedShortBlocks = 3
+
 // Selector builds proposals from a pool. It is safe for concurrent use.
 type Selector struct {
 	environment mempool.Environment
@@ -93,14 +97,16 @@ func (s *Selector) fillPayload(next request) *selection {
 			return
 		}
 		filled.lastKnownHeight = expected.lastKnown.Height()
-		// Witnesses count a block that is not full against the leader, whatever its estimates were.
-		wasOverestimated := slices.Contains(s.limitedHeights, filled.lastKnownHeight) && !view.Capacity.IsFull(expected.lastKnown.GetUsage())
-		filled.addEntries(next, expected, wasOverestimated)
+		// Witnesses count a block against the leader if it is not full, or if its tip list ran out, whatever the estimates were.
+		last := expected.lastKnown
+		wasShort := !view.Capacity.IsFull(last.GetUsage()) || last.GetBalance().TipLead < -view.Capacity.BlockInterval/2
+		mayBeShort := next.parent.Height >= last.Height()+toleratedShortBlocks && next.parent.Height%toleratedShortBlocks == 0
+		filled.addEntries(next, expected, mayBeShort || wasShort && slices.Contains(s.limitedHeights, filled.lastKnownHeight))
 	})
 	return filled
 }
 
-// addEntries continues beyond the estimated room with the late entries if addsLate is set.
+// addEntries continues beyond the estimated room with the late entries, in the tip list, if addsLate is set.
 func (s *selection) addEntries(next request, expected *forecast, addsLate bool) {
 	view, capacity := expected.view, expected.view.Capacity
 	meter := capacity.BeginBlock(expected.balance, next.timestamp, next.acknowledgedHeight)
@@ -117,11 +123,11 @@ func (s *selection) addEntries(next request, expected *forecast, addsLate bool) 
 
 	schedule := view.NewSchedule(expected.senders)
 	for schedule.HasCandidate(protocol.TipList) && uint64(len(s.entries)) < capacity.Limits.TransactionCount {
-		list := meter.SelectList(true, schedule.HasCandidate(protocol.TurnList))
-		c := schedule.GetFirst(list)
 		if s.isLimited = s.isLimited || !hasRoom(); s.isLimited && !addsLate {
 			return
 		}
+		list := meter.SelectList(true, !s.isLimited && schedule.HasCandidate(protocol.TurnList))
+		c := schedule.GetFirst(list)
 		fitsEstimates := !s.isLimited && meter.IsWithinLimits(c.Estimate) || addsLate && view.IsLate(c.Entry)
 		isPredictable := view.IsLate(c.Entry) || !expected.getSender(c.Sender).IsUncertain && (!next.requiresAuthorities || !c.HasUnrecoveredAuthorities())
 		if !fitsEstimates || !isPredictable || uint64(s.byteCount+len(c.Raw)) > capacity.Limits.TransactionBytes {
