@@ -71,7 +71,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Settings:    leadership.Settings{BlockInterval: parts.Config.GetBlockInterval(parts.Network), TermDuration: parts.Config.Consensus.TermDuration.Duration},
 		GetTopology: parts.Collectors.GetTopology, FindOldestDuty: parts.FindOldestDuty, IsUnfitToLead: parts.IsUnfitToLead,
 		FS: vfs.Default, Directory: parts.Config.getConsensusDirectory(parts.Network.Epoch()), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
-		Application: parts.Application, Hints: parts.Chain, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
+		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Signer == nil {
 		return simplex.NewFollower(config), nil

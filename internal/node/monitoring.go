@@ -68,13 +68,13 @@ func (v *validator) monitorResources(ctx context.Context) error {
 
 // measuredExecutor records the time at which each proposal was built or verified.
 type measuredExecutor struct {
-	executor ordering.Executor
+	ordering.Executor
 	recorder *metrics.Recorder
 }
 
 func (e measuredExecutor) Speculate(payload *protocol.SealedPayload) {
 	e.recorder.ObserveVerified(payload.PayloadHeader)
-	e.executor.Speculate(payload)
+	e.Executor.Speculate(payload)
 }
 
 type clientCloser struct{ connection *client.Client }

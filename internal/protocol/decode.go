@@ -60,11 +60,26 @@ func decodePayload(encoding []byte, maxCount uint64) (*SealedPayload, error) {
 	if int(sealed.TurnCount) > len(parts.transactions) {
 		return nil, errkind.Invalidf("payload has a turn list of %d entries, but %d transactions", sealed.TurnCount, len(parts.transactions))
 	}
+	if err := checkHintLength(&sealed.Payload, len(parts.transactions)); err != nil {
+		return nil, err
+	}
 	if bitCount := sealed.Pin.Work.BitLen(); bitCount > maxWorkBits {
 		return nil, errkind.Invalidf("pin work has %d bits, the limit is %d", bitCount, maxWorkBits)
 	}
 	sealed.Transactions, sealed.Hash = parts.transactions, sha256.Sum256(encoding)
 	return sealed, nil
+}
+
+func checkHintLength(payload *Payload, transactionCount int) error {
+	switch byteCount := len(payload.SenderHints); {
+	case byteCount == 0:
+		return nil
+	case payload.RulesVersion < MinWindowRulesVersion:
+		return errkind.Invalidf("payload has sender hints, which rules version %d lacks", payload.RulesVersion)
+	case byteCount != transactionCount*SenderHintBytes:
+		return errkind.Invalidf("payload has %d bytes of sender hints for %d transactions, expected 0 or %d", byteCount, transactionCount, transactionCount*SenderHintBytes)
+	}
+	return nil
 }
 
 // SplitTransactions returns the Transactions of an encoded payload as slices of encoding. It hashes nothing.
@@ -87,7 +102,7 @@ func (p payloadParts) encodeWithoutTransactions() []byte {
 
 // isCanonical reports whether p omits the optional fields that the encoding of decoded does. The RLP decoder accepts them as zeros.
 func (p payloadParts) isCanonical(decoded *Payload) bool {
-	isSet := []bool{decoded.Change != nil, decoded.Acknowledgement != nil, decoded.TurnCount != 0}
+	isSet := []bool{decoded.Change != nil, decoded.Acknowledgement != nil, decoded.TurnCount != 0, len(decoded.SenderHints) > 0}
 	count, _ := rlp.CountValues(p.trailingFields) // They have been decoded.
 	return (count == 0 || isSet[count-1]) && bytes.HasPrefix(p.leadingFields, MustEncodeRLP(&decoded.PayloadHeader))
 }
@@ -115,8 +130,8 @@ func splitPayload(encoding []byte, maxCount uint64) (payloadParts, error) {
 		}
 	}
 	list, trailingFields, err := rlp.SplitList(fields)
-	if err == nil && len(trailingFields) > MaxChangeBytes {
-		return payloadParts{}, errkind.Invalidf("payload has %d bytes after its transactions, the limit is %d", len(trailingFields), MaxChangeBytes)
+	if byteCount := countBytesBeforeHints(trailingFields); byteCount > MaxChangeBytes {
+		return payloadParts{}, errkind.Invalidf("payload has %d bytes after its transactions, the limit is %d", byteCount, MaxChangeBytes)
 	}
 	var transactions [][]byte
 	if err == nil {
@@ -126,6 +141,19 @@ func splitPayload(encoding []byte, maxCount uint64) (payloadParts, error) {
 		return payloadParts{}, errkind.Invalidf("decode payload transactions: %w", err)
 	}
 	return payloadParts{leadingFields: allFields[:len(allFields)-len(fields)], trailingFields: trailingFields, transactions: transactions}, nil
+}
+
+// countBytesBeforeHints returns the length of the trailing fields that precede Payload.SenderHints, or of all if they are malformed.
+func countBytesBeforeHints(trailingFields []byte) int {
+	const precedingFieldCount = 3
+	rest := trailingFields
+	for range precedingFieldCount {
+		var err error
+		if _, _, rest, err = rlp.Split(rest); err != nil {
+			return len(trailingFields)
+		}
+	}
+	return len(trailingFields) - len(rest)
 }
 
 // splitStrings allocates nothing unless list has only strings, and at most maxCount.

@@ -48,16 +48,40 @@ func TestPayloadAtEveryLimitDecodes(t *testing.T) {
 	payload.AnchorClaim.Script = make([]byte, protocol.MaxAnchorScriptBytes)
 	transaction := make([]byte, network.Limits.TransactionBytes/network.Limits.TransactionCount)
 	payload.Transactions = slices.Repeat([][]byte{transaction}, int(network.Limits.TransactionCount))
+	payload.RulesVersion, payload.SenderHints = protocol.MinWindowRulesVersion, make([]byte, len(payload.Transactions)*protocol.SenderHintBytes)
 	sealed := payload.Seal()
 	decoded, err := network.DecodePayload(sealed.Encoding)
 	require.NoError(t, err)
 	require.Equal(t, sealed.Hash, decoded.Seal().Hash)
 }
 
+func TestSenderHintsNeedRulesVersion4AndOneElementForEachTransaction(t *testing.T) {
+	payload := newFullPayload(t)
+	exactBytes := len(payload.Transactions) * protocol.SenderHintBytes
+	for _, test := range []struct {
+		rulesVersion  uint32
+		byteCount     int
+		expectedError string
+	}{
+		{3, exactBytes, "which rules version 3 lacks"},
+		{4, exactBytes - 1, "bytes of sender hints"},
+		{4, exactBytes + protocol.SenderHintBytes, "bytes of sender hints"},
+		{4, 0, "its canonical encoding omits"},
+	} {
+		payload.RulesVersion, payload.SenderHints = test.rulesVersion, make([]byte, test.byteCount)
+		_, err := protocol.DecodePayload(payload.Seal().Encoding)
+		require.ErrorIs(t, err, errkind.ErrInvalid)
+		require.ErrorContains(t, err, test.expectedError)
+	}
+}
+
 func FuzzDecodePayload(f *testing.F) {
 	network := protocoltest.NewFixture(f, 4, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 1024 }).Network
 	seed := newFullPayload(f).Seal().Encoding
 	costtest.AddRLPSeeds(f, seed[1:])
+	hinted := newFullPayload(f)
+	hinted.RulesVersion, hinted.SenderHints = protocol.MinWindowRulesVersion, make([]byte, len(hinted.Transactions)*protocol.SenderHintBytes)
+	f.Add(hinted.Seal().Encoding)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		for _, encoding := range [][]byte{input, append([]byte{seed[0]}, input...)} {
 			var decoded *protocol.SealedPayload

@@ -97,6 +97,6 @@ func (n *Network) MaxPayloadBytes() int {
 		itemPrefixBytes = 5    // the longest RLP prefix of a transaction or header
 		fixedFieldBytes = 4096 // header, certificates and anchor claim
 	)
-	return int(n.Limits.TransactionBytes+itemPrefixBytes*n.Limits.TransactionCount) +
+	return int(n.Limits.TransactionBytes+(itemPrefixBytes+SenderHintBytes)*n.Limits.TransactionCount) +
 		MaxProofHeaders*(len(RawHeader{})+itemPrefixBytes) + fixedFieldBytes
 }

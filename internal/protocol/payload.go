@@ -24,6 +24,10 @@ const (
 	MaxProofHeaders = 32768
 	// MaxAnchorScriptBytes bounds AnchorClaim.Script. It fits an end anchor of quorum.MaxValidators.
 	MaxAnchorScriptBytes = 261
+	// SenderHintBytes is the length of one element of Payload.SenderHints.
+	SenderHintBytes = 96
+	// HintBatchLength consecutive non-zero hints form a batch. It bounds the verification for entries that the budget then cuts.
+	HintBatchLength = 2048
 )
 
 // Height is the height of a local block. The genesis block has height 0.
@@ -134,14 +138,17 @@ type Payload struct {
 	Acknowledgement *CertifiedCheckpoint `rlp:"nil,optional"`
 	// TurnCount is the length of the turn list.
 	TurnCount uint32 `rlp:"optional"`
+	// SenderHints is empty, or has a senderhint.Hint for each transaction, which may be zero. A wrong hint is valid:
+	// it only denies WorkRates.HintDiscount to its batch.
+	SenderHints []byte `rlp:"optional"`
 }
 
 // CountTipEntries returns the length of the tip list.
 func (p *Payload) CountTipEntries() int { return max(len(p.Transactions)-int(p.TurnCount), 0) }
 
-// SetLists replaces the transactions of p. Without Rules.HasWindow, the turn list becomes the end of the tip list.
+// SetLists replaces the transactions of p, and removes their hints. Without Rules.HasWindow, the turn list becomes the end of the tip list.
 func (p *Payload) SetLists(lists TransactionLists) {
-	p.Transactions, p.TurnCount = slices.Concat(lists[TipList], lists[TurnList]), 0
+	p.Transactions, p.TurnCount, p.SenderHints = slices.Concat(lists[TipList], lists[TurnList]), 0, nil
 	if p.RulesVersion >= MinWindowRulesVersion {
 		p.TurnCount = uint32(len(lists[TurnList]))
 	}

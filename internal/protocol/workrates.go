@@ -13,6 +13,9 @@ import (
 type WorkRates struct {
 	// Transaction and SkippedEntry apply once to an entry of a payload, and EntryByte to each of its bytes.
 	Transaction, SkippedEntry, EntryByte Work
+	// HintDiscount is subtracted from the work that a transaction adds to its block, if it has a sender hint and its whole
+	// batch of hints is correct. The gas used does not depend on it, so a leader cannot change what a sender pays.
+	HintDiscount int64
 	// Authorization applies to each one of an EIP-7702 transaction.
 	Authorization Work
 	// DiscountedGas is the plain gas of a transaction that counts half. Short transactions are mostly cheap opcodes.
@@ -124,7 +127,8 @@ func newVersion4Rates() *WorkRates {
 		{1800, []string{"MULMOD"}},
 		{1500, []string{"CALL", "CALLCODE", "DELEGATECALL", "STATICCALL"}},
 	}
-	rates.Transaction.Total, rates.EntryByte.Total = 8400, 1
+	rates.Transaction.Total, rates.HintDiscount, rates.EntryByte.Total = 10_200, 5800, 1
+	rates.Transaction.Bytes += SenderHintBytes
 	rates.SlotAccess, rates.KeccakBlock = 7, 17
 	rates.SlotChange.Total, rates.Log.Total = 400, 120
 	rates.Query, rates.QueryItem, rates.QuerySlot = 140, 45, 11

@@ -63,6 +63,9 @@ func (p *process) buildFiller(elapsed protocol.Timestamp) []byte {
 	return encodeJunk(binary.BigEndian.AppendUint64(make([]byte, int(byteCount)/p.config.PayloadScale), p.random.Uint64()))
 }
 
+// BuildHints returns none, because simulated work does not depend on them.
+func (services) BuildHints([][]byte) []byte { return nil }
+
 // Speculate registers a payload that this process has built.
 func (s services) Speculate(payload *protocol.SealedPayload) {
 	s.payloads.addPayload(payload)

@@ -71,12 +71,15 @@ func newBlockBudget(capacity *protocol.Capacity, parent *Block, transition *stat
 	return budget, nil
 }
 
-// addTransaction returns the work of result after moving to Serial what the schedule does not do in parallel.
+// addTransaction returns the work of result after the discount for hints, and after moving to Serial what the schedule does not do in parallel.
 // isCodeless means that the transaction runs no code, in its turn or ahead of it.
 func (b *blockBudget) addTransaction(list protocol.List, included *task, result *outcome, isIndependent, isCodeless bool) (protocol.TransactionWork, protocol.Charge) {
 	work := result.work
 	if b.meter == nil {
 		return work, protocol.Charge{}
+	}
+	if included.hasCorrectHints {
+		work.Total -= b.rules.Rates.HintDiscount
 	}
 	if included.message.GasLimit < b.rules.MinParallelGas {
 		b.gains.addTransaction(b.rules, included.callClass, work.Parallel, isIndependent)

@@ -27,13 +27,6 @@ func (c *sizedCache[K, V]) getValue(key K) (V, bool) {
 	return c.entries.Get(key)
 }
 
-// peekValue is getValue without a change of the eviction order.
-func (c *sizedCache[K, V]) peekValue(key K) (V, bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.entries.Peek(key)
-}
-
 // addValue inserts value unless key is present. It never evicts the new value.
 func (c *sizedCache[K, V]) addValue(key K, value V) {
 	c.mutex.Lock()
@@ -44,20 +37,7 @@ func (c *sizedCache[K, V]) addValue(key K, value V) {
 	c.entries.Add(key, value)
 	c.usedBytes += c.estimateBytes(value)
 	for c.usedBytes > c.maxBytes && c.entries.Len() > 1 {
-		c.evictOldest()
+		_, evicted, _ := c.entries.RemoveOldest()
+		c.usedBytes -= c.estimateBytes(evicted)
 	}
-}
-
-// removeThroughKey removes key, if it is present, and all less recently used keys.
-func (c *sizedCache[K, V]) removeThroughKey(key K) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for c.entries.Contains(key) {
-		c.evictOldest()
-	}
-}
-
-func (c *sizedCache[K, V]) evictOldest() {
-	_, evicted, _ := c.entries.RemoveOldest()
-	c.usedBytes -= c.estimateBytes(evicted)
 }

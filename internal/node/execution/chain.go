@@ -190,7 +190,6 @@ func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*
 		return nil, fmt.Errorf("store block %d: %w", payload.Height, err)
 	}
 	c.recentBlocks.addValue(block.Height(), block.Block)
-	c.processor.transactions.hintsByPayload.removeThroughKey(payload.Hash)
 	c.setHead(block)
 	return block.Block, nil
 }

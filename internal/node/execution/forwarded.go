@@ -16,7 +16,9 @@ func (c *TransactionCache) DecodeBatch(encodings [][]byte, hints []byte) []*Tran
 	transactions := make([]*Transaction, len(encodings))
 	for index, raw := range encodings {
 		if index < len(batch) && batch[index].transaction != nil {
-			transactions[index] = batch[index].transaction
+			if transactions[index] = batch[index].transaction; !batch[index].isCached {
+				c.addTransaction(transactions[index])
+			}
 		} else {
 			transactions[index], _ = c.Decode(raw)
 		}

@@ -2,7 +2,6 @@ package execution
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -23,9 +22,8 @@ const parseChunkLength = 128
 // parsedTransaction is a transaction before its sender is known.
 type parsedTransaction struct {
 	raw []byte
-	// entry and key, the SHA-256 of raw, are set only by parseUncached.
+	// entry is set only by parseUncached.
 	entry *payloadEntry
-	key   common.Hash
 
 	// Either transaction or err is nil. The transaction's Raw is raw itself, and it has no Sender.
 	transaction *Transaction
@@ -112,9 +110,9 @@ func (d *entryDecoder) parseUncached(batch []*payloadEntry) []*parsedTransaction
 		start := chunkIndex * parseChunkLength
 		uncached := results[start:start]
 		for _, entry := range batch[start:min(start+parseChunkLength, len(batch))] {
-			key := common.Hash(sha256.Sum256(entry.raw))
-			if entry.transaction, _ = d.cache.decoded.getValue(key); entry.transaction == nil {
-				uncached = append(uncached, parsedTransaction{raw: entry.raw, entry: entry, key: key})
+			entry.transaction = d.cache.findTransaction(entry.raw)
+			if entry.isCached = entry.transaction != nil; !entry.isCached {
+				uncached = append(uncached, parsedTransaction{raw: entry.raw, entry: entry})
 			}
 		}
 		parseTransactions(d.cache.signer, uncached)

@@ -79,15 +79,3 @@ func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
 	cache.addValue("oversized", 11)
 	require.Equal(t, []string{"oversized"}, cache.entries.Keys())
 }
-
-func TestSizedCacheRemovesAKeyWithAllOlderOnes(t *testing.T) {
-	cache := newSizedCache[string](10, func(size int) int { return size })
-	for _, key := range []string{"a", "b", "c"} {
-		cache.addValue(key, 2)
-	}
-	cache.peekValue("b")
-	cache.removeThroughKey("absent")
-	cache.removeThroughKey("b")
-	require.Equal(t, []string{"c"}, cache.entries.Keys())
-	require.Equal(t, 2, cache.usedBytes)
-}

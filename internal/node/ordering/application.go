@@ -60,6 +60,8 @@ type Mempool interface {
 // Executor starts executing a payload before it is finalized.
 type Executor interface {
 	Speculate(payload *protocol.SealedPayload)
+	// BuildHints returns protocol.Payload.SenderHints for entries.
+	BuildHints(entries [][]byte) []byte
 }
 
 // Application implements consensus.Application for the epoch of Network. Each epoch has its own engine, for which
@@ -121,6 +123,9 @@ func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp proto
 		acknowledgedHeight = max(certified.Height, a.Network.GetFirstHeight()-1)
 	}
 	payload.SetLists(a.Mempool.SelectTransactions(parent, payload.Timestamp, acknowledgedHeight))
+	if payload.RulesVersion >= protocol.MinWindowRulesVersion && len(payload.Transactions) > 0 {
+		payload.SenderHints = a.Executor.BuildHints(payload.Transactions)
+	}
 	return payload
 }
 

@@ -50,6 +50,10 @@ func (f *fakeServices) FinalizePayload(payload *protocol.SealedPayload) {
 	f.finalized = append(f.finalized, payload.Height)
 }
 
+func (*fakeServices) BuildHints(entries [][]byte) []byte {
+	return make([]byte, len(entries)*protocol.SenderHintBytes)
+}
+
 func (f *fakeServices) Speculate(payload *protocol.SealedPayload) {
 	f.speculated = append(f.speculated, payload.Height)
 }

@@ -72,13 +72,8 @@ func (m *Machine) relayShard(c *candidate, shard dispersal.Shard) {
 	}
 }
 
-func (m *Machine) completeCandidate(c *candidate, content []byte) {
-	payload, hints, isValid := c.Header.splitContent(content)
-	if c.assembler = nil; !isValid {
-		m.reportInvalidProposal(c.Header.Leader, c.ref.View)
-		return
-	}
-	c.block, c.hints = &Block{Header: c.Header, Payload: payload}, hints
+func (m *Machine) completeCandidate(c *candidate, payload []byte) {
+	c.block, c.assembler = &Block{Header: c.Header, Payload: payload}, nil
 	m.scheduleRules()
 }
 
@@ -107,7 +102,7 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, part proposalPart) 
 	if slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.Header.Leader == header.Leader }) {
 		m.reportInvalidProposal(header.Leader, header.View)
 	}
-	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.getContentCommitment())}
+	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.Payload)}
 	r.candidates = append(r.candidates, c)
 	m.observeProposal(header.View)
 	m.addVote(header.Leader, vote)
@@ -203,7 +198,7 @@ func (m *Machine) requestVerification(c *candidate) {
 		return
 	}
 	m.applicationCallCount++
-	m.emit(VerifyPayload{Ref: c.ref, ParentPayload: parentPayload, Payload: c.block.Payload, Hints: c.hints, PayloadHash: c.Header.Payload.Root})
+	m.emit(VerifyPayload{Ref: c.ref, ParentPayload: parentPayload, Payload: c.block.Payload})
 	m.logBlock(c.ref, c.block)
 }
 

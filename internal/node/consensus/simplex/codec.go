@@ -71,7 +71,7 @@ func (d *Decoder) validateHeader(header Header) error {
 	if header.View <= header.Parent.View {
 		return errkind.Invalidf("header has view %d, expected more than its parent's view %d", header.View, header.Parent.View)
 	}
-	if byteCount := max(header.Payload.PayloadBytes, header.HintedPayload.PayloadBytes); int(byteCount) > d.maxPayloadBytes {
+	if byteCount := header.Payload.PayloadBytes; int(byteCount) > d.maxPayloadBytes {
 		return errkind.Invalidf("payload has %d bytes, expected at most %d", byteCount, d.maxPayloadBytes)
 	}
 	if byteCount := len(header.History.FailedLeaders); byteCount > d.maxHistoryBytes {
@@ -132,7 +132,7 @@ func (b *Block) validate(d *Decoder) error       { return d.validateBlock(b.Head
 
 // validate refuses a coded payload, whose check would cost a hash for each validator however short it is.
 func (p *Proposal) validate(d *Decoder) error {
-	commitment := p.Header.getContentCommitment()
+	commitment := p.Header.Payload
 	if commitment.IsCoded {
 		return errkind.Invalidf("whole proposal with a coded payload")
 	}
@@ -143,7 +143,7 @@ func (p *ProposalShard) validate(d *Decoder) error {
 	if err := d.validateHeader(p.Header); err != nil {
 		return err
 	}
-	return d.codec.VerifyShard(p.Header.getContentCommitment(), p.Shard)
+	return d.codec.VerifyShard(p.Header.Payload, p.Shard)
 }
 
 func (r *SegmentRequest) validate(*Decoder) error {

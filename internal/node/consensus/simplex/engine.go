@@ -43,7 +43,6 @@ type Config struct {
 	// RetainedBlocks is how many delivered blocks keep their header and finalization. 0 keeps all.
 	RetainedBlocks uint64
 	Application    consensus.Application
-	Hints          HintExchange
 	// FindOldestDuty returns the zero Duty if there is none.
 	FindOldestDuty func() consensus.Duty
 	// IsUnfitToLead makes this validator resign from its terms.

@@ -87,7 +87,6 @@ func (c *hashChain) ReadPayload(height protocol.Height) ([]byte, error) {
 
 type testValidator struct {
 	chain      *hashChain
-	hints      hashHints
 	disk       *vfs.MemFS
 	engine     *Engine
 	recovery   recoveryRecorder
@@ -126,7 +125,7 @@ func (c *testCluster) openEngine(index int) *Engine {
 	engine, err := Open(Config{
 		Recovery: &c.validators[index].recovery, Continuity: c.validators[index].continuity,
 		Network: c.fixture.Network, Signer: c.fixture.Signers[index], Mesh: c.Meshes[index], FS: c.validators[index].disk,
-		Directory: testDirectory, Application: c.validators[index].chain, Hints: &c.validators[index].hints, Logger: discardLogger,
+		Directory: testDirectory, Application: c.validators[index].chain, Logger: discardLogger,
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
 		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, IsUnfitToLead: func() bool { return false }, ObserveLeaderChange: func() {},

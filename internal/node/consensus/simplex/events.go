@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
-	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -41,7 +40,6 @@ type PayloadBuilt struct {
 	View    View
 	Parent  BlockRef
 	Payload []byte
-	Hints   []byte
 }
 
 // PayloadVerified completes a VerifyPayload. Err is nil, or wraps errkind.ErrInvalid or errkind.ErrUnavailable.
@@ -106,9 +104,6 @@ type BuildPayload struct {
 type VerifyPayload struct {
 	Ref                    BlockRef
 	ParentPayload, Payload []byte
-	// PayloadHash is the SHA-256 of Payload if there are Hints.
-	Hints       []byte
-	PayloadHash dispersal.Hash
 }
 
 // Deliver syncs the headers and the finalization of Segment to the archive, and then delivers its

@@ -3,6 +3,7 @@ package simplex
 import (
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -60,7 +61,12 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 		m.decideRemoteHandover(built.Parent)
 	}
 	header.History = m.DeriveHistory(header, m.leaders.monitor.IsPlannedEndNear(m.now) || m.isRemoteHandoverDue())
-	content, shards := m.commitContent(&header, built)
+	var shards []dispersal.Shard
+	if len(built.Payload)*(m.set.Size()-1) <= m.maxDirectBytes {
+		header.Payload = dispersal.CommitDirect(built.Payload)
+	} else {
+		header.Payload, shards = m.codec.EncodePayload(built.Payload)
+	}
 	vote := m.castVote(Ballot{Notarize, header.ComputeRef()})
 	if vote == nil {
 		return
@@ -70,7 +76,7 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 
 	signed, batch := SignedHeader{Header: header, Signature: vote.Signature}, &m.log.next
 	if shards == nil {
-		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, content}})
+		batch.proposal = append(batch.proposal, Broadcast{&Proposal{signed, built.Payload}})
 		return
 	}
 	for index, relay := range m.selectRelays(len(shards)) {

@@ -34,7 +34,6 @@ type candidate struct {
 	// assembler is nil once the payload is known or has proved undecodable.
 	assembler *dispersal.Assembler
 	block     *Block
-	hints     []byte
 	// verifyAt is when to ask the application; noDeadline during the call and after a verdict.
 	verifyAt time.Duration
 	isValid  bool

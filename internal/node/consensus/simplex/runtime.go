@@ -206,11 +206,8 @@ func (r *runtime) callApplication(ctx context.Context, call Effect) error {
 		if err != nil {
 			return fmt.Errorf("build payload %d: %w", call.Parent.Height+1, err)
 		}
-		r.completions <- PayloadBuilt{View: call.View, Parent: call.Parent, Payload: payload, Hints: r.config.Hints.BuildHints(payload)}
+		r.completions <- PayloadBuilt{View: call.View, Parent: call.Parent, Payload: payload}
 	case VerifyPayload:
-		if len(call.Hints) > 0 {
-			r.config.Hints.AddHints(call.PayloadHash, call.Hints)
-		}
 		err := r.config.Application.VerifyPayload(ctx, call.ParentPayload, call.Payload)
 		if errors.Is(err, errkind.ErrInvalid) {
 			r.config.Logger.Warn("rejected a proposal", "view", call.Ref.View, "height", call.Ref.Height, "error", err)

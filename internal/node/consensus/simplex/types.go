@@ -48,7 +48,7 @@ type Header struct {
 	// Leader and Seed are absent in term 0. Seed is the parent's, except in the view in which the leader renews it.
 	Leader quorum.ValidatorIndex `rlp:"optional"`
 	Seed   leadership.Seed       `rlp:"optional"`
-	// HintedPayload, unless zero, covers the payload followed by the hints of a HintExchange. Payload is then not coded.
+	// HintedPayload has no effect. Stored headers of an earlier release have it, and their hashes cover it.
 	HintedPayload dispersal.Commitment `rlp:"optional"`
 	// History is zero below rules version 4.
 	History leadership.History `rlp:"optional"`

@@ -1,6 +1,7 @@
 package meter_test
 
 import (
+	"fmt"
 	"math/big"
 	"slices"
 	"testing"
@@ -8,9 +9,12 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -37,13 +41,36 @@ func BenchmarkWorkSurvey(b *testing.B) {
 		})
 	}
 	for name, test := range map[string]struct{ count, inputBytes int }{"Transaction/empty": {2000, 0}, "Transaction/120KB": {16, 120_000}} {
-		b.Run(name, func(b *testing.B) {
-			h, input := newHarness(b, workload{}, 1), drawBytes(test.inputBytes)
-			measureBlocks(b, h, func() [][]byte {
-				return signCalls(h, test.count, common.Address{0xee}, params.TxGas+40*uint64(len(input)), input)
-			})
-		})
+		for _, hints := range []string{"absent", "correct", "wrong"} {
+			b.Run(name+"/"+hints+" hints", func(b *testing.B) { measureTransfers(b, test.count, drawBytes(test.inputBytes), hints) })
+		}
 	}
+}
+
+// measureTransfers gives each transaction of a block its own sender, which is the worst case of a batch of signatures.
+func measureTransfers(b *testing.B, count int, input []byte, hints string) {
+	senders := make([]*executiontest.Account, count)
+	h := newHarness(b, workload{}, 1, func(genesis *protocol.Genesis) {
+		for index := range senders {
+			senders[index] = &executiontest.Account{Key: crypto.ToECDSAUnsafe(crypto.Keccak256(fmt.Append(nil, index)))}
+			genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: crypto.PubkeyToAddress(senders[index].Key.PublicKey), Balance: new(uint256.Int).Lsh(uint256.NewInt(1), 100)})
+		}
+	})
+	h.Accounts = senders
+	leaderCache, payloads := execution.NewTransactionCache(h.Network), []*protocol.SealedPayload{h.GetHeadPayload()}
+	for index := range b.N {
+		payload := h.NewPayload(payloads[index], nil, signCalls(h, count, common.Address{0xee}, params.TxGas+40*uint64(len(input)), input)...)
+		if hints != "absent" {
+			for _, transaction := range leaderCache.DecodeBatch(payload.Transactions, nil) {
+				payload.SenderHints = append(payload.SenderHints, transaction.GetHint()[:]...)
+			}
+		}
+		if hints == "wrong" { // The key of another sender fails only the final comparison.
+			copy(payload.SenderHints[:2*common.HashLength], payload.SenderHints[protocol.SenderHintBytes:])
+		}
+		payloads = append(payloads, payload.Seal())
+	}
+	executiontest.MeasureExecution(b, h.Chain, payloads[1:])
 }
 
 // BenchmarkCostliestBlock times, on 4 threads, blocks that use a full budget and then overdraw it by one transaction of the

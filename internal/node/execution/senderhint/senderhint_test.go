@@ -121,6 +121,28 @@ func FuzzHintsAgreeWithGoEthereum(f *testing.F) {
 	})
 }
 
+// A false rejection would change a block's work, so the multiplication must handle equal and opposite points at each size.
+func TestVerifyBatchAcceptsRepeatedNoncePoints(t *testing.T) {
+	t.Parallel()
+	templates, _ := buildClaims(t, 1, 1)
+	claims := make([]Claim, 2048)
+	for index := range claims {
+		signature := templates[0].Signature
+		signature.hash = crypto.Keccak256Hash(fmt.Append(nil, index))
+		signature.encoding[crypto.RecoveryIDOffset] = byte(index % 2)
+		hint, err := signature.RecoverHint()
+		require.NoError(t, err)
+		claims[index] = Claim{signature, hint}
+	}
+	for _, count := range []int{1, 32, 500, len(claims)} {
+		for _, threadCount := range []int{1, 8} {
+			senders, isValid := VerifyBatch(claims[:count], threadCount)
+			require.True(t, isValid, "%d claims, %d threads", count, threadCount)
+			require.Equal(t, claims[count-1].Hint.ComputeSender(), senders[count-1])
+		}
+	}
+}
+
 // BenchmarkVerifyBatch has distinct senders, which is the worst case. Use -cpu 1.
 func BenchmarkVerifyBatch(b *testing.B) {
 	claims, _ := buildClaims(b, 2048, 2048)

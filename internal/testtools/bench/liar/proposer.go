@@ -89,7 +89,8 @@ func (a *editingApplication) BuildPayload(ctx context.Context, parentEncoding []
 			return nil, err
 		}
 	}
-	edited.TurnCount = 0 // In one list, the liar decides the order of execution.
+	edited.SenderHints = nil // They would not match the edited transactions.
+	edited.TurnCount = 0     // In one list, the liar decides the order of execution.
 	for _, edit := range edits {
 		edit(edited)
 	}
