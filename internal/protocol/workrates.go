@@ -114,7 +114,7 @@ var version2Rates = WorkRates{
 }
 
 // newVersion4Rates prices each opcode by its time in the interpreter's slower tier, with every dispatch mispredicted.
-// See journal/decisions/opcode-prices.md.
+// No other operation takes longer for a unit of work. See journal/decisions/opcode-prices.md and hints-in-payload.md.
 func newVersion4Rates() *WorkRates {
 	rates := version2Rates
 	rates.ChecksSurchargeAtEnd, rates.DiscountedGas = true, 0
@@ -122,16 +122,18 @@ func newVersion4Rates() *WorkRates {
 		{120, slices.Concat(listNumbered("PUSH", 0, 32), listNumbered("DUP", 1, 16), listNumbered("SWAP", 1, 16), []string{"POP"})},
 		{140, []string{"ADD", "SUB", "LT", "GT", "EQ", "ISZERO", "AND", "OR", "XOR", "NOT", "MLOAD", "MSTORE"}},
 		{160, []string{"JUMP", "JUMPI"}},
+		{220, []string{"SHL", "SHR"}},
 		{700, []string{"DIV", "MOD"}},
 		{1000, []string{"SDIV", "SMOD", "ADDMOD"}},
 		{1800, []string{"MULMOD"}},
 		{1500, []string{"CALL", "CALLCODE", "DELEGATECALL", "STATICCALL"}},
 	}
-	rates.Transaction.Total, rates.HintDiscount, rates.EntryByte.Total = 10_200, 5800, 1
+	rates.Transaction.Total, rates.HintDiscount, rates.EntryByte.Total = 9900, 6000, 1
 	rates.Transaction.Bytes += SenderHintBytes
-	rates.SlotAccess, rates.KeccakBlock = 7, 17
-	rates.SlotChange.Total, rates.Log.Total = 400, 120
-	rates.Query, rates.QueryItem, rates.QuerySlot = 140, 45, 11
+	rates.SlotAccess, rates.KeccakBlock, rates.Frame = 7, 10, 20
+	rates.ColdAccount, rates.ExcessColdAccount = 100, 600
+	rates.SlotChange.Total, rates.Log.Total = 400, 90
+	rates.Query, rates.QueryItem, rates.QuerySlot = 125, 38, 7
 	rates.PrecompilePercent = maps.Clone(rates.PrecompilePercent)
 	maps.Copy(rates.PrecompilePercent, map[common.Address]int64{
 		{19: 0x06}: 220, // BN254_ADD

@@ -43,7 +43,20 @@ var (
 	lender = common.Address{0xb2}
 	// prober is auditor with computed, absent ids: the least gas for each lookup.
 	prober = common.Address{0xb4}
+	// summer sums the outputs whose ids auditor stores in the slots from summedSlotCount*i on.
+	summer = common.Address{0xb5}
+	// singleReader is auditor with one query for each id.
+	singleReader = common.Address{0xb6}
 )
+
+const summedSlotCount = 128
+
+// compileSingleQueries returns a contract that calls the precompile for each i, after it stores the result of pushArgument at offset.
+func compileSingleQueries(pushArgument *program.Program, offset, inputBytes int) []byte {
+	return compileLoop(func(code *program.Program) {
+		code.Append(pushArgument.Bytes()).Push(offset).Op(vm.MSTORE).StaticCall(nil, system.Address, 0, inputBytes, 0, 0).Op(vm.POP)
+	}).Bytes()
+}
 
 // compileLoop runs body with i on the stack, after copying the rest of the input to memory.
 func compileLoop(body func(*program.Program)) *program.Program {
@@ -107,6 +120,8 @@ func addBenchmarkState(genesis *protocol.Genesis, ids [][32]byte) (senders []*ex
 		protocol.Account{Address: auditor, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD)), Storage: slots},
 		protocol.Account{Address: lender, Code: compileBatchQuery(program.New().Op(vm.DUP1, vm.SLOAD).Push(1).Op(vm.XOR, vm.DUP1, vm.DUP3, vm.SSTORE)), Storage: slots},
 		protocol.Account{Address: prober, Code: compileBatchQuery(program.New().Push(crypto.Keccak256(nil)).Op(vm.DUP2, vm.MUL))},
+		protocol.Account{Address: summer, Code: compileSingleQueries(program.New().Push(summedSlotCount).Op(vm.DUP2, vm.MUL), 36, 132)},
+		protocol.Account{Address: singleReader, Code: compileSingleQueries(program.New().Op(vm.DUP1, vm.SLOAD), 4, 36), Storage: slots},
 	)
 	return senders
 }
@@ -151,6 +166,11 @@ func BenchmarkExecute(b *testing.B) {
 			return binding.PackGetOutputByIdBatch(sample)
 		}},
 		{"ComputedKeyQueries", 50, prober, func() []byte { return packAudit(1000) }},
+		{"StoredSums", 50, summer, func() []byte {
+			first := rand.N[uint64](benchmarkSlotCount/2/summedSlotCount - 16)
+			return append(abiword.Join(abiword.FromUint(first), abiword.FromUint(first+16)), binding.PackSumStoredSpendable(auditor, [32]byte{}, summedSlotCount, common.Big1)...)
+		}},
+		{"SingleQueries", 50, singleReader, func() []byte { return packLoop(1000, binding.PackGetOutputById([32]byte{})) }},
 		{"StorageWrites", 25, lender, func() []byte { return packAudit(1000) }},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
