@@ -28,6 +28,8 @@ const (
 	keptTermDuration = 3 * time.Second
 	// caseDuration is an estimate, with which the lists of cases start before shorter tests.
 	caseDuration = 15 * time.Second
+	// coresPerCostlyNetwork gives each validator the 4 cores for which the work budget is sized.
+	coresPerCostlyNetwork = 16
 )
 
 // maxFailedTermCount exceeds 1 by default, because on a busy machine a timeout can end any term.
@@ -65,7 +67,6 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"censorship", expectTermEnd(consensus.CauseTransaction), ""},
 			{"censored_sender", expectTermEnd(consensus.CauseTransaction), ""},
 			{"censored_entry", expectTermEnd(consensus.CauseTransaction), ""},
-			{"costly_payloads", expectTermEnd(consensus.CauseTransaction), ""},
 			{"frozen_pin", expectTermEnd(consensus.CausePin), ""},
 			{"stale_acknowledgements", expectTermEnd(consensus.CauseAcknowledgement), ""},
 			{"omitted_anchors", expectTermEnd(consensus.CauseAnchor), ""},
@@ -93,18 +94,24 @@ func TestHonestValidatorsTolerateEachLie(t *testing.T) {
 			{"extreme_messages", checkHonestLeaderKeepsItsTerm, "dropped an invalid message"},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			corepool.RunInParallel(t, coresPerNetwork, time.Duration(len(cases))*caseDuration)
-			network := startHonestNetwork(t)
-			for index, next := range cases {
-				if index > 0 {
-					network.restartValidators()
-				}
-				network.startLiar(network.findSuccessor(), next.lies)
-				network.checkCase(next)
-				network.checkHonestValidators()
-			}
-		})
+		t.Run(name, func(t *testing.T) { runLieCases(t, coresPerNetwork, cases...) })
+	}
+	// Without cores for the liar's work, a timeout ends its term before the deadline of a transaction does.
+	t.Run("costly leader", func(t *testing.T) {
+		runLieCases(t, coresPerCostlyNetwork, lieCase{"costly_payloads", expectTermEnd(consensus.CauseTransaction), ""})
+	})
+}
+
+func runLieCases(t *testing.T, coreCount int, cases ...lieCase) {
+	corepool.RunInParallel(t, coreCount, time.Duration(len(cases))*caseDuration)
+	network := startHonestNetwork(t)
+	for index, next := range cases {
+		if index > 0 {
+			network.restartValidators()
+		}
+		network.startLiar(network.findSuccessor(), next.lies)
+		network.checkCase(next)
+		network.checkHonestValidators()
 	}
 }
 
