@@ -45,6 +45,7 @@ func (v *validator) runEpoch(ctx context.Context, e *epoch) error {
 	ctx, stopServices := context.WithCancel(ctx)
 	defer stopServices()
 	services := v.listEpochServices(e)
+	services["peer blocks"] = func(ctx context.Context) error { return v.fetchPeerBlocks(ctx, e) }
 	services["changes"] = func(ctx context.Context) error {
 		defer stopServices()
 		return e.changes.Run(ctx)

@@ -22,6 +22,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
@@ -49,6 +50,7 @@ type validator struct {
 	chain        *execution.Chain
 	endAnchors   *endscan.Gate
 	readiness    *readiness.Monitor
+	peerBlocks   peerblocks.Cache
 	server       *rpc.Server
 
 	metrics *metrics.Recorder
@@ -169,7 +171,7 @@ func (v *validator) wireServer() (err error) {
 	v.server, err = rpc.New(rpc.Config{
 		Network: v.network, GetEpoch: v.describeEpoch, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
-		Pages: &v.pages, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
+		Pages: &v.pages, PeerBlocks: &v.peerBlocks, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: current, Pool: v.path.Pool, Observer: v.getHistory(), Mesh: current,
 		ListEvidence: v.listEvidence, GetLeadership: v.getLeadership, GetSyncStatus: v.getSyncStatus, GetPayload: v.payloads.GetPayload,
 	})

@@ -90,6 +90,22 @@ func (b *transferredBlock) decodeLists(header *types.Header, payload *protocol.S
 // DecodeBlock returns the block with expectedHash, which was derived from payload. It verifies or
 // recomputes every field, without executing. Every error wraps errkind.ErrInvalid.
 func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *protocol.SealedPayload) (*Block, error) {
+	block, err := c.DecodeBlockWithoutSenders(encoding, expectedHash, payload)
+	if err != nil {
+		return nil, err
+	}
+	for _, transaction := range block.Transactions() {
+		sender, err := types.Sender(c.processor.transactions.signer, transaction)
+		if err != nil {
+			return nil, errkind.Invalidf("transaction %s of block %d: %w", transaction.Hash(), payload.Height, err)
+		}
+		block.Senders = append(block.Senders, sender)
+	}
+	return block, nil
+}
+
+// DecodeBlockWithoutSenders is DecodeBlock, but leaves Block.Senders empty.
+func (c *Chain) DecodeBlockWithoutSenders(encoding []byte, expectedHash common.Hash, payload *protocol.SealedPayload) (*Block, error) {
 	var transferred transferredBlock
 	if err := rlp.DecodeBytes(encoding, &transferred); err != nil {
 		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
@@ -105,13 +121,6 @@ func (c *Chain) DecodeBlock(encoding []byte, expectedHash common.Hash, payload *
 	block := &Block{
 		Block:   types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: transactions, Withdrawals: types.Withdrawals{}}),
 		Payload: payload.PayloadHeader, QueryCount: header.Nonce.Uint64(),
-	}
-	for _, transaction := range transactions {
-		sender, err := types.Sender(c.processor.transactions.signer, transaction)
-		if err != nil {
-			return nil, errkind.Invalidf("transaction %s of block %d: %w", transaction.Hash(), payload.Height, err)
-		}
-		block.Senders = append(block.Senders, sender)
 	}
 	for _, receipt := range receipts {
 		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))

@@ -163,9 +163,14 @@ func (p *Pool) GetCapacity() *protocol.Capacity {
 
 // GetPendingNonce returns the nonce that follows the executed transactions of address and those
 // in this pool that continue them without a gap.
-func (p *Pool) GetPendingNonce(address common.Address) (nonce uint64, err error) {
+func (p *Pool) GetPendingNonce(address common.Address) (uint64, error) {
+	return p.GetPendingNonceFrom(address, 0)
+}
+
+// GetPendingNonceFrom is GetPendingNonce for a caller that knows the nonces below minNonce to be used.
+func (p *Pool) GetPendingNonceFrom(address common.Address, minNonce uint64) (nonce uint64, err error) {
 	err = p.accessSenders([]common.Address{address}, func(senders map[common.Address]SenderState) error {
-		for nonce = senders[address].Nonce; len(p.table.listVariants(address, nonce)) > 0; {
+		for nonce = max(senders[address].Nonce, minNonce); len(p.table.listVariants(address, nonce)) > 0; {
 			nonce++
 		}
 		return nil

@@ -22,7 +22,7 @@ const (
 type Confirmation struct {
 	Height      protocol.Height
 	RequestedAt time.Time
-	// IsEpochOpenAt is called with Height once that is certified. If the epoch has no later block, the
+	// IsEpochOpenAt is called with Height once that is certified or fetched. If the epoch has no later block, the
 	// next epoch may have had some, and the Confirmation is void.
 	IsEpochOpenAt func(protocol.Height) bool
 }
@@ -30,8 +30,8 @@ type Confirmation struct {
 // confirmations is the state of WaitForConfirmation. Its times only order local events, so a clock that stops does not affect it.
 // Writers hold Monitor.mutex.
 type confirmations struct {
-	// confirmedTime is the latest RequestedAt of a Confirmation whose height the node has certified.
-	confirmedTime watch.Value[time.Time]
+	// confirmedTime is the latest RequestedAt of a Confirmation whose height the node has certified. fetchedTime also counts the fetched blocks.
+	confirmedTime, fetchedTime watch.Value[time.Time]
 	// demandTime is the latest arrivalTime for which a call has waited.
 	demandTime  watch.Value[time.Time]
 	waiterCount atomic.Int64
@@ -51,7 +51,11 @@ func MarkStatusRead(ctx context.Context) context.Context {
 // which is a time of Config.Now.
 func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error {
 	state := &m.confirmations
-	if state.confirmedTime.Load().After(arrivalTime) || ctx.Value(statusReadKey{}) != nil {
+	confirmedTime := &state.confirmedTime
+	if AcceptsFetchedBlocks(ctx) {
+		confirmedTime = &state.fetchedTime
+	}
+	if confirmedTime.Load().After(arrivalTime) || ctx.Value(statusReadKey{}) != nil {
 		return nil
 	}
 	state.waiterCount.Add(1)
@@ -59,7 +63,7 @@ func (m *Monitor) WaitForConfirmation(ctx context.Context, arrivalTime time.Time
 	m.mutex.Lock()
 	state.demandTime.Store(slices.MaxFunc([]time.Time{state.demandTime.Load(), arrivalTime}, time.Time.Compare))
 	m.mutex.Unlock()
-	_, err := state.confirmedTime.WaitUntil(ctx, arrivalTime.Before)
+	_, err := confirmedTime.WaitUntil(ctx, arrivalTime.Before)
 	return err
 }
 
@@ -83,7 +87,7 @@ func (m *Monitor) scheduleRounds(ctx context.Context, startRound func(context.Co
 		}
 		// The requests that arrive meanwhile share the next round.
 		roundCtx, cancel := context.WithTimeout(ctx, maxDelay)
-		_, _ = m.confirmations.confirmedTime.WaitUntil(roundCtx, func(confirmedTime time.Time) bool { return !confirmedTime.Before(lastStart) })
+		_, _ = m.confirmations.fetchedTime.WaitUntil(roundCtx, func(confirmedTime time.Time) bool { return !confirmedTime.Before(lastStart) })
 		cancel()
 	}
 }
@@ -102,6 +106,9 @@ func (m *Monitor) applyConfirmations(now time.Time) {
 	state.unreached = slices.DeleteFunc(state.unreached, func(pending Confirmation) bool {
 		if !pending.RequestedAt.After(state.confirmedTime.Load()) {
 			return true
+		}
+		if pending.Height <= max(m.certifiedHeight, m.fetchedHeight) && pending.RequestedAt.After(state.fetchedTime.Load()) && pending.IsEpochOpenAt(pending.Height) {
+			state.fetchedTime.Store(pending.RequestedAt)
 		}
 		if pending.Height > m.certifiedHeight {
 			return now.Sub(pending.RequestedAt) >= ConfirmationTimeout

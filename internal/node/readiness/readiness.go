@@ -74,6 +74,9 @@ type Monitor struct {
 	mutex                          sync.Mutex
 	certifiedHeight, networkHeight protocol.Height
 	certifiedAt, leaseStart        time.Time
+	// fetchedHeight and fetchedAt are those of the last RecordFetched.
+	fetchedHeight protocol.Height
+	fetchedAt     time.Time
 	// reachedRequestTime is the latest Report.RequestedAt whose height the node has reached. Since steadySince, that
 	// time has never expired, so the node would have kept a lease.
 	reachedRequestTime, steadySince time.Time
@@ -140,8 +143,7 @@ func (m *Monitor) getProgressState() pinapi.NodeState {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, heights := m.config.Now(), m.readHeights()
-	// A validator that has lost data counts as faulty until its recovery ends, so it must not appear ready before.
-	hasLease := !m.isStopped && !m.isRecovering && heights.Certified > m.startHeight && !m.isExpired(m.leaseStart, now)
+	hasLease := m.hasAnswered() && !m.isExpired(m.leaseStart, now)
 	hasProgress, hasWork := !m.isExpired(m.certifiedAt, now), heights.Finalized > heights.Executed
 	switch {
 	case hasLease && hasWork && (!hasProgress || heights.Finalized-heights.Executed > m.CountBlocks(minBacklog)):

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 )
 
 // serveBlock replies with the result of format for a block, or with null if it is unknown.
@@ -27,11 +28,25 @@ func (s *Server) serveBlock(ctx context.Context, id pinapi.BlockID, format func(
 
 // BlockNumber implements eth_blockNumber.
 func (api ethAPI) BlockNumber(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveLookup(ctx, func(chain snapshot) (any, error) { return hexutil.Uint64(chain.latest), nil })
+	return api.server.serveFetched(ctx, true, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		return hexutil.Uint64(chain.latest) + hexutil.Uint64(len(fetched)), nil
+	})
 }
 
 // GetBlockByNumber implements eth_getBlockByNumber.
 func (api ethAPI) GetBlockByNumber(ctx context.Context, id pinapi.BlockID, hasFullTransactions bool) (json.RawMessage, error) {
+	if isBlockTag(id) && !id.IsSuperfinal() && !hasFullTransactions {
+		return api.server.serveFetched(ctx, true, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+			if latest := fetched.GetLast(); latest != nil {
+				return newBlockJSON(latest.Block, false)
+			}
+			block, err := chain.getBlock(id)
+			if err != nil {
+				return nil, err
+			}
+			return newBlockJSON(block, false)
+		})
+	}
 	return api.server.serveBlock(ctx, id, func(ctx context.Context, block *execution.Block) (any, error) {
 		if hasFullTransactions {
 			if err := reserveResult(ctx, 2*int(block.Size())+transactionJSONBytes*len(block.Receipts)); err != nil {

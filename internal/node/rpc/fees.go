@@ -12,13 +12,14 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas. Like a send, it does not wait for a worker.
 func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, error) {
 	return api.server.admitRequest(ctx, func(context.Context) (any, error) {
-		if err := api.server.config.Checkpoints.CheckCurrent(); err != nil {
+		if err := api.server.checkFollowing(); err != nil {
 			return nil, err
 		}
 		tip, _ := api.server.suggestTip()
@@ -29,14 +30,26 @@ func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, er
 // GasPrice implements eth_gasPrice: twice the latest base fee, plus the suggested tip. Clients estimate gas
 // with it at the latest block, and several blocks may raise the base fee before the transaction's own.
 func (api ethAPI) GasPrice(ctx context.Context) (json.RawMessage, error) {
-	return api.server.serveAdvice(ctx, pinapi.AtLatest(), func(_ context.Context, chain snapshot) (any, error) {
-		header, err := chain.getHeader(pinapi.AtLatest())
+	return api.server.serveFetched(ctx, false, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		baseFee, err := readBaseFee(chain, fetched)
 		if err != nil {
 			return nil, err
 		}
 		tip, _ := api.server.suggestTip()
-		return (*hexutil.Big)(computeGasPrice(header.BaseFee, tip)), nil
+		return (*hexutil.Big)(computeGasPrice(baseFee, tip)), nil
 	})
+}
+
+// readBaseFee returns that of the latest block or, if it is higher, that of the node's own, on whose state gas is estimated.
+func readBaseFee(chain snapshot, fetched peerblocks.Blocks) (*big.Int, error) {
+	header, err := chain.executed.GetHeader(chain.latest)
+	if err != nil {
+		return nil, err
+	}
+	if latest := fetched.GetLast(); latest != nil && latest.BaseFee().Cmp(header.BaseFee) > 0 {
+		return latest.BaseFee(), nil
+	}
+	return header.BaseFee, nil
 }
 
 // computeGasPrice returns twice baseFee plus tip, or the largest fee that a transaction can state.
@@ -60,6 +73,9 @@ type feeHistoryJSON struct {
 func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64, newestID pinapi.BlockID, percentiles *[]float64) (json.RawMessage, error) {
 	if err := validatePercentiles(getOrZero(percentiles)); err != nil {
 		return nil, err
+	}
+	if err := api.server.config.Checkpoints.CheckCurrent(); err != nil { // The history does not include fetched blocks.
+		return nil, api.server.convertError(err)
 	}
 	return api.server.serveAdvice(ctx, newestID, func(ctx context.Context, chain snapshot) (any, error) {
 		newest, err := chain.getHeader(newestID)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 )
 
 // fillArguments is the transaction object of eth_fillTransaction.
@@ -40,16 +41,18 @@ func (api ethAPI) FillTransaction(ctx context.Context, arguments fillArguments) 
 	if err != nil {
 		return nil, err
 	}
-	fill := func(ctx context.Context, chain snapshot) (any, error) {
-		return bindState(pinapi.AtLatest(), func(ctx context.Context, state *execution.State) (any, error) {
-			header, err := chain.getHeader(pinapi.AtLatest())
+	return s.serveFetched(ctx, arguments.Nonce == nil, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		mayBeStale := chain.isUnconfirmed || len(fetched) > 0
+		chain.isUnconfirmed = false
+		result, err := bindState(pinapi.AtLatest(), func(ctx context.Context, state *execution.State) (any, error) {
+			baseFee, err := readBaseFee(chain, fetched)
 			if err != nil {
 				return nil, err
 			}
 			filled, nonce := message, uint64(getOrZero(arguments.Nonce))
-			s.fillFees(&filled, transactionType, header.BaseFee)
+			s.fillFees(&filled, transactionType, baseFee)
 			if arguments.Nonce == nil {
-				nonce, err = s.config.Pool.GetPendingNonce(message.From)
+				nonce, err = s.readPendingNonce(state, fetched, message.From, true)
 			}
 			if err == nil && arguments.Gas == nil {
 				filled.Gas, err = state.EstimateGas(declareLongWork(ctx), filled)
@@ -61,11 +64,8 @@ func (api ethAPI) FillTransaction(ctx context.Context, arguments fillArguments) 
 			raw, err := transaction.MarshalBinary()
 			return filledJSON{raw, transaction}, err
 		})(ctx, chain)
-	}
-	if arguments.Nonce == nil {
-		return s.serveScan(ctx, fill)
-	}
-	return s.serveAdvice(ctx, pinapi.AtLatest(), fill)
+		return result, deferFailure(ctx, mayBeStale, err)
+	})
 }
 
 // selectType returns the stated transaction type, or else the one that the other members imply.

@@ -30,6 +30,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -65,7 +66,9 @@ type testNode struct {
 	currentError, certificateError, viewError watch.Value[error]
 	// waitForConfirmation, if set, implements WaitForConfirmation.
 	waitForConfirmation watch.Value[func(context.Context, time.Time) error]
-	payloadReadDelay    watch.Value[time.Duration]
+	// fetchedHeight is that of the last RecordFetched.
+	fetchedHeight    watch.Value[protocol.Height]
+	payloadReadDelay watch.Value[time.Duration]
 }
 
 func (n *testNode) WaitForConfirmation(ctx context.Context, minStart time.Time) error {
@@ -78,6 +81,13 @@ func (n *testNode) WaitForConfirmation(ctx context.Context, minStart time.Time) 
 func (n *testNode) Certified() *watch.Value[protocol.CertifiedCheckpoint] { return &n.certified }
 
 func (n *testNode) CheckCurrent() error { return n.currentError.Load() }
+
+func (n *testNode) CheckFollowing() error {
+	if n.fetchedHeight.Load() > 0 {
+		return nil
+	}
+	return n.CheckCurrent()
+}
 
 func (n *testNode) IsLagging() bool { return n.isLate.Load() }
 
@@ -130,7 +140,7 @@ func startNode(t testing.TB, edits ...func(*Config)) *testNode {
 		Now:      func() time.Time { return time.UnixMilli(1234) },
 		GetEpoch: func() Epoch { return Epoch{Network: node.Network, Self: 1} },
 		Network:  node.Network, ListenAddress: "127.0.0.1:0", Version: "v0.test", Finalized: &node.finalized,
-		Chain: node.Chain, Checkpoints: node, Pool: node.pool.Pool, Observer: node, Mesh: mesh, Logger: logger,
+		Chain: node.Chain, Checkpoints: node, PeerBlocks: new(peerblocks.Cache), Pool: node.pool.Pool, Observer: node, Mesh: mesh, Logger: logger,
 		GetLeadership:      func() consensus.Leadership { return consensus.Leadership{} },
 		GetSyncStatus:      func() pinapi.SyncStatus { return pinapi.SyncStatus{Stage: pinapi.StageWaiting} },
 		GetPublisherStatus: func() pinapi.PublisherStatus { return pinapi.PublisherStatus{Balance: 77} },

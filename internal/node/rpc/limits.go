@@ -60,7 +60,7 @@ const (
 
 // maxConfirmationWaiters bounds the reads that wake at each confirmation and leaseCheckInterval, and then lock
 // a mutex that consensus needs. The others wait in a queue, and are usually confirmed when they leave it.
-// It separately bounds the refused sends, which wake at each confirmation.
+// It separately bounds the reads that accept fetched blocks, and the refused sends, which wake at each confirmation.
 const maxConfirmationWaiters = 512
 
 // statusCost is an upper estimate of the CPU time of a status method; see BenchmarkStatusMethods.

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/checkpoint"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -29,7 +30,10 @@ const ancestorInterval = time.Second / checkpoint.AncestorsPerSecond
 
 // GetReceiptProof implements pin_getReceiptProof.
 func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return api.server.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
+	return api.server.serveFetched(ctx, false, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		if location, isFetched := fetched.FindTransaction(hash); isFetched {
+			return fetched.FindBlock(location.Height).ProveReceipt(location.Index)
+		}
 		location, err := chain.locateTransaction(hash)
 		if err != nil {
 			return nil, err
@@ -114,8 +118,11 @@ func (s *Server) buildAncestorProof(height protocol.Height) (proof receiptproof.
 	return s.linkBlockProof(height, certified, epoch)
 }
 
-// waitForProof returns the proof of an executed transaction, once its block is certified.
+// waitForProof returns the proof of an executed or fetched transaction, once its block is certified.
 func (s *Server) waitForProof(ctx context.Context, location execution.TransactionLocation) (any, error) {
+	if fetched := s.config.PeerBlocks.Load().FindBlock(location.Height); fetched != nil {
+		return fetched.ProveReceipt(location.Index)
+	}
 	// Tries that execution did not keep are hashed first, while the checkpoint votes are in flight.
 	prover, err := s.provers.getValue(location.Height)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
@@ -35,50 +36,69 @@ func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (
 	if sendTime, _ := s.sendTimes.Peek(hash); time.Since(sendTime) < minReceiptAge && jsonrpc.BeginWait(ctx) == nil {
 		concurrency.Sleep(holdCtx, minReceiptAge-time.Since(sendTime))
 	}
-	for {
-		_, changed := s.config.Checkpoints.Certified().Watch()
-		isExpected := false
-		receipt, err := s.serveImmutable(ctx, func(_ context.Context, chain snapshot) (receipt any, err error) {
-			receipt, isExpected, err = s.findReceipt(chain, hash)
+	for isHolding := true; ; {
+		_, certifiedChanged := s.config.Checkpoints.Certified().Watch()
+		_, fetchedChanged := s.config.PeerBlocks.Watch()
+		isHeld := false
+		receipt, err := s.serveFetched(ctx, false, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+			receipt, isExpected, err := s.findReceipt(chain, fetched, hash)
+			// Only a null result that the client gets needs a confirmation.
+			if isHeld = isHolding && isExpected; receipt == nil && err == nil {
+				if err = errNullResult; !isHeld {
+					err = cmp.Or(chain.checkConfirmed(), err)
+				}
+			}
 			return receipt, err
 		})
-		if err != nil || !isExpected || jsonrpc.BeginWait(ctx) != nil {
+		if err != nil || !isHeld {
 			return receipt, err
 		}
-		select {
-		case <-changed:
-			continue
-		case <-holdCtx.Done():
-		case <-s.lifetime.Done():
+		if isHolding = jsonrpc.BeginWait(ctx) == nil; isHolding {
+			select {
+			case <-certifiedChanged:
+			case <-fetchedChanged:
+			case <-holdCtx.Done():
+				isHolding = false
+			case <-s.lifetime.Done():
+				isHolding = false
+			}
 		}
-		return receipt, nil
 	}
 }
 
-// findReceipt returns errNullResult without a certified receipt. isExpected then reports whether the
+// findReceipt returns nil without a certified receipt. isExpected then reports whether the
 // transaction is executed, or is in the mempool and follows no nonce gap.
-func (s *Server) findReceipt(chain snapshot, hash common.Hash) (receipt *receiptJSON, isExpected bool, err error) {
+func (s *Server) findReceipt(chain snapshot, fetched peerblocks.Blocks, hash common.Hash) (receipt *receiptJSON, isExpected bool, err error) {
+	if location, isFetched := fetched.FindTransaction(hash); isFetched {
+		receipt, err = s.readReceipt(fetched.FindBlock(location.Height), location)
+		return receipt, false, err
+	}
 	// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
 	pooled := s.config.Pool.GetPendingTransaction(hash)
 	location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
 	switch {
-	case errors.Is(chain.checkVisible(location.Height, isExecuted, err), errUnconfirmed):
-		return nil, false, errUnconfirmed
 	case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
-		return nil, false, err
+		return nil, false, chain.checkVisible(location.Height, isExecuted, err)
 	case isExecuted && location.Height <= chain.latest:
-		receipt, err = s.readReceipt(location)
+		receipt, err = s.readReceipt(nil, location)
 		return receipt, false, err
 	case isExecuted || pooled == nil:
-		return nil, isExecuted, errNullResult
+		return nil, isExecuted, nil
+	case len(fetched) > 0: // The fetched blocks may fill a gap that the mempool sees.
+		return nil, true, nil
 	}
 	pendingNonce, err := s.config.Pool.GetPendingNonce(pooled.Sender)
-	return nil, pooled.Nonce() < pendingNonce, cmp.Or(err, errNullResult)
+	return nil, pooled.Nonce() < pendingNonce, err
 }
 
-// readReceipt returns the receipt at a certified location.
-func (s *Server) readReceipt(location execution.TransactionLocation) (*receiptJSON, error) {
-	included, err := s.config.Chain.GetTransaction(location)
+// readReceipt returns the receipt at location, which is in fetched or, if that is nil, in a certified block.
+func (s *Server) readReceipt(fetched *peerblocks.Block, location execution.TransactionLocation) (_ *receiptJSON, err error) {
+	var included *execution.IncludedTransaction
+	if fetched != nil {
+		included, err = fetched.GetTransaction(location.Index)
+	} else {
+		included, err = s.config.Chain.GetTransaction(location)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -57,7 +57,7 @@ func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
 func (s *Server) serveSend(ctx context.Context, raw []byte, timeout time.Duration, getResult func(context.Context, *acceptedSend) (any, error)) (json.RawMessage, error) {
 	var accepted *acceptedSend
 	result, err := s.admitRequest(ctx, func(ctx context.Context) (_ any, err error) {
-		if err := cmp.Or(s.config.Checkpoints.CheckCurrent(), jsonrpc.BeginWait(ctx)); err != nil {
+		if err := cmp.Or(s.checkFollowing(), jsonrpc.BeginWait(ctx)); err != nil {
 			return nil, err
 		}
 		if accepted, err = s.submitTransaction(ctx, raw, timeout); err != nil {
@@ -99,9 +99,12 @@ func (s *Server) serveSynchronousSend(ctx context.Context, raw []byte, timeout t
 }
 
 func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, waitForResult resultWaiter) (any, error) {
-	location, err := s.waitForExecution(ctx, accepted)
-	if err != nil {
-		return nil, err
+	location, isFetched := s.waitForFetched(ctx, accepted)
+	if !isFetched {
+		var err error
+		if location, err = s.waitForExecution(ctx, accepted); err != nil {
+			return nil, err
+		}
 	}
 	maxLogBytes, workers := maxInlineLogBytes, s.receiptWorkers
 	if accepted.IsRepeated() {
@@ -111,10 +114,10 @@ func (s *Server) followSubmission(ctx context.Context, accepted *acceptedSend, w
 			return nil, context.Canceled
 		}
 	}
-	if s.isReplyCheap(location, maxLogBytes) {
+	if !isFetched && s.isReplyCheap(location, maxLogBytes) {
 		return waitForResult(ctx, location)
 	}
-	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+	if _, err := s.waitForBlock(ctx, location.Height); err != nil {
 		return nil, err
 	}
 	return runInPool(ctx, workers, func(ctx context.Context) (any, error) { return waitForResult(ctx, location) })
@@ -154,8 +157,9 @@ func (s *Server) waitForExecution(ctx context.Context, accepted *acceptedSend) (
 }
 
 func (s *Server) waitForReceipt(ctx context.Context, location execution.TransactionLocation) (any, error) {
-	if err := s.certifiedWaiters.waitForHeight(ctx, location.Height); err != nil {
+	fetched, err := s.waitForBlock(ctx, location.Height)
+	if err != nil {
 		return nil, err
 	}
-	return s.readReceipt(location)
+	return s.readReceipt(fetched, location)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -97,21 +98,24 @@ func (s *Server) confirmLatest(ctx context.Context) error {
 	canceledCtx, cancel := context.WithCancel(ctx)
 	cancel()
 	if s.config.Checkpoints.WaitForConfirmation(canceledCtx, arrivalTime) == nil {
-		return s.config.Checkpoints.CheckCurrent()
+		return s.checkCurrent(ctx)
 	}
 	// The queue is FIFO. The reads ahead are confirmed or time out first, so it needs neither fair shares nor a timeout.
-	startTime := time.Now()
-	if err := s.confirmationWaiters.Acquire(ctx, 1); err != nil {
+	startTime, waiters := time.Now(), s.confirmationWaiters
+	if readiness.AcceptsFetchedBlocks(ctx) {
+		waiters = s.fetchedWaiters
+	}
+	if err := waiters.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.confirmationWaiters.Release(1)
+	defer waiters.Release(1)
 	return s.waitForConfirmation(ctx, arrivalTime, confirmationTimeout-time.Since(startTime))
 }
 
 // waitForConfirmation checks the confirmation once even if timeout is not positive.
 func (s *Server) waitForConfirmation(ctx context.Context, arrivalTime time.Time, timeout time.Duration) error {
 	for remaining := max(timeout, time.Nanosecond); remaining > 0; remaining -= leaseCheckInterval {
-		if err := cmp.Or(ctx.Err(), s.config.Checkpoints.CheckCurrent()); err != nil {
+		if err := cmp.Or(ctx.Err(), s.checkCurrent(ctx)); err != nil {
 			return err
 		}
 		waitCtx, cancel := context.WithTimeout(ctx, min(remaining, leaseCheckInterval))
@@ -125,7 +129,7 @@ func (s *Server) waitForConfirmation(ctx context.Context, arrivalTime time.Time,
 
 func (s *Server) readChain(ctx context.Context, isUnconfirmed bool, read chainReader) (json.RawMessage, error) {
 	return s.runOnWorker(ctx, func(ctx context.Context) (any, error) {
-		if err := s.config.Checkpoints.CheckCurrent(); err != nil {
+		if err := s.checkCurrent(ctx); err != nil {
 			return nil, err
 		}
 		chain := s.takeSnapshot()
@@ -163,21 +167,6 @@ func (s *Server) serveImmutable(ctx context.Context, read chainReader) (json.Raw
 // serveAtBlock serves a read whose result depends only on the block id.
 func (s *Server) serveAtBlock(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
 	return s.serveChain(ctx, isBlockTag(id), read)
-}
-
-// serveAdvice serves a suggestion, for which the latest block under the lease is recent enough. A failure is no suggestion:
-// it may result from a transaction that the node lacks, so read then runs again on a confirmed snapshot.
-func (s *Server) serveAdvice(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
-	return s.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
-		if !isBlockTag(id) {
-			return read(ctx, chain)
-		}
-		result, err := read(ctx, snapshot{epochs: chain.epochs, executed: chain.executed, latest: chain.latest})
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errkind.ErrCorrupt) {
-			return nil, cmp.Or(chain.checkConfirmed(), err)
-		}
-		return result, err
-	})
 }
 
 // serveLookup is serveScan for a read of a few records, which needs no cancellation.

@@ -2,8 +2,8 @@
 // on one port.
 //
 // Invariants:
-//   - Every read goes through a snapshot, which hides the blocks above the certified height.
-//   - While the node is not current, only the methods that report its status answer. The others
+//   - Every read goes through a snapshot, which hides the blocks above the certified height. Only a fetchedReader sees later ones.
+//   - While the node is not current, only its status, sends and fetchedReaders may answer. The other methods
 //     return a retryable error, never old state or "not found".
 //   - An answer that a later block can change needs a snapshot that a quorum confirmed after the request arrived.
 //   - Every read runs on a worker of one pool, which bounds the cores that reads take from execution.
@@ -35,6 +35,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -52,6 +53,7 @@ type Checkpoints interface {
 	FindCertificate(height protocol.Height) (protocol.CertifiedCheckpoint, error)
 	CertifyAncestor(height protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error)
 	CheckCurrent() error
+	CheckFollowing() error
 	WaitForConfirmation(ctx context.Context, arrivalTime time.Time) error
 	IsLagging() bool
 }
@@ -101,6 +103,7 @@ type Config struct {
 	Finalized    *watch.Value[*protocol.SealedPayload]
 	Chain        *execution.Chain
 	Checkpoints  Checkpoints
+	PeerBlocks   *peerblocks.Cache
 	Pool         *mempool.Pool
 	Observer     Observer
 	Mesh         Mesh
@@ -134,7 +137,8 @@ type Server struct {
 	// the budget of a block bounds it, so it does not queue behind reads.
 	receiptWorkers *fairshare.Pool
 	// Each has maxConfirmationWaiters permits. A refused send can wait for a whole lease, so reads must not queue behind it.
-	confirmationWaiters, refusalWaiters *semaphore.Weighted
+	// Likewise, a fetchedReader must not queue behind the reads that wait for execution.
+	confirmationWaiters, refusalWaiters, fetchedWaiters *semaphore.Weighted
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
@@ -169,6 +173,7 @@ func New(config Config) (*Server, error) {
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
 	s.ancestorProofs, s.ancestorThrottle = newHeightCache(s.buildAncestorProof), newAncestorThrottle()
 	s.confirmationWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
+	s.fetchedWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.refusalWaiters = semaphore.NewWeighted(maxConfirmationWaiters)
 	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)

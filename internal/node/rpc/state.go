@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 )
 
@@ -81,12 +82,16 @@ func (api ethAPI) GetStorageAt(ctx context.Context, address common.Address, key 
 // GetTransactionCount implements eth_getTransactionCount. With the tag "pending" it returns the
 // nonce that follows the sender's transactions that this node knows, certified or not.
 func (api ethAPI) GetTransactionCount(ctx context.Context, address common.Address, id *pinapi.BlockID) (json.RawMessage, error) {
+	if getOrZero(id).IsPending() {
+		return api.server.serveFetched(ctx, true, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+			return bindState(*id, func(_ context.Context, state *execution.State) (any, error) {
+				nonce, err := api.server.readPendingNonce(state, fetched, address, false)
+				return hexutil.Uint64(nonce), err
+			})(ctx, chain)
+		})
+	}
 	return api.server.serveState(ctx, id, func(_ context.Context, state *execution.State) (any, error) {
-		getNonce := state.GetNonce
-		if getOrZero(id).IsPending() {
-			getNonce = api.server.config.Pool.GetPendingNonce
-		}
-		nonce, err := getNonce(address)
+		nonce, err := state.GetNonce(address)
 		return hexutil.Uint64(nonce), err
 	})
 }

@@ -2,6 +2,8 @@ package statesync
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
@@ -24,6 +27,8 @@ const (
 	maxHistoryItems = 256
 	// maxHistoryDelay bounds the wait for the upload limits. It is below the timeout of a request.
 	maxHistoryDelay = 20 * time.Second
+	// nearFetchTimeout ends the wait for a silent near validator, when the others lack the blocks.
+	nearFetchTimeout = time.Second
 )
 
 // getMaxHistoryReplyBytes fits a reply whose last item is a block that spends all its gas on log data.
@@ -156,7 +161,7 @@ func (s *Syncer) fetchHeaders(ctx context.Context, heights gaps.Range, lastHash 
 		}
 		return header, header.ParentHash, nil
 	}
-	return fetchAncestors(ctx, s, historyRequest{kindHeader, heights}, lastHash, decodeHeader)
+	return fetchAncestors(ctx, s, s.historyFetcher, historyRequest{kindHeader, heights}, lastHash, decodeHeader)
 }
 
 // fetchPayloads returns the highest payloads of heights in descending order. The first has lastHash.
@@ -171,12 +176,40 @@ func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash
 		}
 		return payload, payload.ParentHash, nil
 	}
-	return fetchAncestors(ctx, s, historyRequest{kindPayload, heights}, lastHash, decodePayload)
+	return fetchAncestors(ctx, s, s.historyFetcher, historyRequest{kindPayload, heights}, lastHash, decodePayload)
 }
 
 // fetchBlocks is fetchPayloads for blocks, whose payloads getPayload supplies.
 func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash common.Hash,
 	getPayload func(protocol.Height) (*protocol.SealedPayload, error),
+) ([]*execution.Block, error) {
+	return s.fetchBlocksWith(ctx, s.historyFetcher, heights, lastHash, getPayload, s.config.Chain.DecodeBlock)
+}
+
+// FetchUnexecutedBlocks returns the highest blocks of heights in descending order, without their senders. The first has lastHash.
+// Their payloads must be in the log. It asks the near validators first.
+func (s *Syncer) FetchUnexecutedBlocks(ctx context.Context, heights gaps.Range, lastHash common.Hash) ([]*execution.Block, error) {
+	nearCtx, cancel := context.WithTimeout(ctx, nearFetchTimeout)
+	defer cancel()
+	getPayload, decode := s.config.Payloads.GetPayload, s.config.Chain.DecodeBlockWithoutSenders
+	if blocks, err := s.fetchBlocksWith(nearCtx, s.nearFetcher, heights, lastHash, getPayload, decode); !errors.Is(err, errkind.ErrUnavailable) {
+		return blocks, err
+	}
+	return s.fetchBlocksWith(ctx, s.historyFetcher, heights, lastHash, getPayload, decode)
+}
+
+// nearPeers is a peerfetch.Mesh of the validators with a short round trip.
+type nearPeers struct {
+	*p2p.Mesh
+	getTopology func() collectors.Topology
+}
+
+func (n nearPeers) ListConnectedPeers() []quorum.ValidatorIndex {
+	return slices.Clone(n.getTopology().NearPeers)
+}
+
+func (s *Syncer) fetchBlocksWith(ctx context.Context, fetcher *peerfetch.Fetcher, heights gaps.Range, lastHash common.Hash,
+	getPayload func(protocol.Height) (*protocol.SealedPayload, error), decode func([]byte, common.Hash, *protocol.SealedPayload) (*execution.Block, error),
 ) ([]*execution.Block, error) {
 	var localErr error
 	decodeBlock := func(encoding []byte, height protocol.Height, hash common.Hash) (*execution.Block, common.Hash, error) {
@@ -185,13 +218,13 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 			localErr = err
 			return nil, hash, err
 		}
-		block, err := s.config.Chain.DecodeBlock(encoding, hash, payload)
+		block, err := decode(encoding, hash, payload)
 		if err != nil {
 			return nil, hash, err
 		}
 		return block, block.ParentHash(), nil
 	}
-	blocks, err := fetchAncestors(ctx, s, historyRequest{kindBlock, heights}, lastHash, decodeBlock)
+	blocks, err := fetchAncestors(ctx, s, fetcher, historyRequest{kindBlock, heights}, lastHash, decodeBlock)
 	if localErr != nil {
 		return nil, localErr
 	}
@@ -200,7 +233,7 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 
 // fetchAncestors follows a hash chain downward. decodeItem verifies an item against its hash, and
 // returns that of its parent. The node's own cold files are the last source.
-func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyRequest, lastHash common.Hash,
+func fetchAncestors[Item any](ctx context.Context, s *Syncer, fetcher *peerfetch.Fetcher, request historyRequest, lastHash common.Hash,
 	decodeItem func(encoding []byte, height protocol.Height, hash common.Hash) (Item, common.Hash, error),
 ) (items []Item, err error) {
 	byteCount := 0
@@ -229,7 +262,7 @@ func fetchAncestors[Item any](ctx context.Context, s *Syncer, request historyReq
 		}
 		return err
 	}
-	if _, err = s.historyFetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), verifyReply); err == nil {
+	if _, err = fetcher.FetchReply(ctx, protocol.MustEncodeRLP(request), verifyReply); err == nil {
 		return items, nil
 	}
 	if cold := s.readColdItems(ctx, request, lastHash); len(cold) > 0 && decodeReply(protocol.MustEncodeRLP(cold)) == nil {

@@ -31,6 +31,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
@@ -84,6 +85,8 @@ type Config struct {
 	Chain       *execution.Chain
 	Readiness   Readiness
 	Checkpoints Checkpoints
+	// GetTopology is called only by FetchUnexecutedBlocks.
+	GetTopology func() collectors.Topology
 	// ExecutePayloads feeds Payloads to Chain until ctx ends. It is called again after each snapshot.
 	ExecutePayloads func(ctx context.Context) error
 	// ObserveOutputs receives the records of an imported index, concurrently. It must not retain them.
@@ -118,7 +121,7 @@ type Syncer struct {
 	recordedLinker, storedLinker ancestorLinker
 
 	offerService, chunkService, gapReportService *p2p.Service
-	historyFetcher                               *peerfetch.Fetcher
+	historyFetcher, nearFetcher                  *peerfetch.Fetcher
 	selector                                     routeSelector
 	orphans                                      orphanBackfill
 	guard                                        skipGuard
@@ -145,6 +148,7 @@ func New(config Config) *Syncer {
 	s.gapReportService = openService(p2p.ChannelGapReport, maxGapReportBytes, s.serveGapReport)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
+	s.nearFetcher = peerfetch.New(nearPeers{config.Mesh, config.GetTopology}, history)
 	_ = s.loadGivenUpRanges() // watchGivenUpRanges repeats the read, and logs its error.
 	return s
 }

@@ -110,24 +110,46 @@ func (m *message) chargeTime(cost time.Duration) error {
 	return context.Cause(m.ctx)
 }
 
-// runCalls runs the calls in order, and returns the parts of the reply. There are none if all calls are notifications.
-// It fails if the connection is closed.
+// isOvertaken reports whether the call at index runs after its successor. ethers precedes each send with
+// eth_blockNumber in one batch, and the send must not wait for the confirmation of that read.
+func (r request) isOvertaken(index int) bool {
+	hasName := func(index int, name string) bool {
+		return index < len(r.calls) && r.calls[index].method != nil && r.calls[index].method.name == name
+	}
+	return hasName(index, "eth_blockNumber") && hasName(index+1, "eth_sendRawTransaction")
+}
+
+// runCalls runs the calls in order, apart from request.isOvertaken, and returns the parts of the reply.
+// There are none if all calls are notifications. It fails if the connection is closed.
 func (m *message) runCalls(decoded request) (reply net.Buffers, _ error) {
 	separator, terminator, replyBytes := "", "}\n", 0
 	if decoded.isBatch {
 		separator, terminator = "[", "}]\n"
 	}
-	for index, next := range decoded.calls {
-		if err := m.transportCtx.Err(); err != nil {
-			return nil, err
-		}
+	runAtIndex := func(index int) (member string, value []byte) {
+		next := decoded.calls[index]
 		if index > 0 { // admitMessage has charged the first call.
 			next.err = cmp.Or(next.err, m.chargeTime(callCost))
 		}
 		if replyBytes > maxBatchReplyBytes {
 			next.err = errResponseTooLarge
 		}
-		member, value := m.runCall(next)
+		return m.runCall(next)
+	}
+	// These are the reply of the next call, if that has already run.
+	var earlyMember string
+	var earlyValue []byte
+	for index, next := range decoded.calls {
+		if err := m.transportCtx.Err(); err != nil {
+			return nil, err
+		}
+		member, value := earlyMember, earlyValue
+		if earlyMember = ""; member == "" {
+			if decoded.isOvertaken(index) {
+				earlyMember, earlyValue = runAtIndex(index + 1)
+			}
+			member, value = runAtIndex(index)
+		}
 		if next.id == nil {
 			continue
 		}

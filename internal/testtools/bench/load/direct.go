@@ -3,8 +3,10 @@ package load
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -43,7 +45,9 @@ func (g *generator) sendDirectly(ctx context.Context, a arrival, transaction *ty
 	for {
 		route, _ := g.getRoute(a)
 		if _, home := g.Plan.getHome(a); g.Plan.getCohort(a) == Stock {
-			err = sendToNode(ctx, home, g.stockClients[home])
+			if err = sendToNode(ctx, home, g.stockClients[home]); errors.Is(err, syscall.ECONNREFUSED) {
+				g.waitForListener(ctx, home)
+			}
 		} else {
 			attemptContext, cancel := context.WithTimeout(ctx, directAttemptTimeout)
 			err = g.getClients(a).nodes.CallNode(attemptContext, route, func(nodeIndex int, node *client.Client) error {
@@ -58,6 +62,20 @@ func (g *generator) sendDirectly(ctx context.Context, a arrival, transaction *ty
 			return receipt, err
 		}
 	}
+}
+
+// waitForListener returns at a random time within directRetryDelay after the node at nodeIndex accepts connections again. The node then gets
+// the same retries as from separate clients, whose failed attempts would take the CPU time of this one process from its other requests.
+func (g *generator) waitForListener(ctx context.Context, nodeIndex int) {
+	_, _, _ = g.listenerProbes.Do(g.URLs[nodeIndex], func() (any, error) {
+		for concurrency.Sleep(ctx, directRetryDelay/4) {
+			if _, err := g.stockClients[nodeIndex].ChainID(ctx); !errors.Is(err, syscall.ECONNREFUSED) {
+				break
+			}
+		}
+		return struct{}{}, nil
+	})
+	concurrency.Sleep(ctx, rand.N(directRetryDelay))
 }
 
 // waitForRetry also waits while nonce is behind a gap. The gaps of a stream that has ended stay open, and

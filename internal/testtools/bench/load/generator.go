@@ -22,6 +22,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -70,8 +71,9 @@ type generator struct {
 	supply *supply
 	nonces nonceTable
 	// streamClients has an element for each stream.
-	streamClients []streamClients
-	stockClients  []*client.Client
+	streamClients  []streamClients
+	stockClients   []*client.Client
+	listenerProbes singleflight.Group
 	// lacksFill has an element for each of URLs.
 	lacksFill []atomic.Bool
 	regions   []regionHealth

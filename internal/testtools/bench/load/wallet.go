@@ -81,7 +81,8 @@ func (g *generator) sendFromWallet(ctx context.Context, r *request, sample *Samp
 	if draft.Nonce == nil || draft.Tip == nil || draft.FeeCap == nil {
 		return refuse(errors.New("the filled transaction lacks its nonce or a fee"))
 	}
-	content.gasLimit = uint64(draft.Gas)
+	// The checker has no model of gas, and another transaction can raise the need after the estimate.
+	content.gasLimit = max(content.gasLimit, uint64(draft.Gas))
 	transaction, err := r.signCall(content, uint64(*draft.Nonce), Fees{draft.Tip.ToInt(), draft.FeeCap.ToInt()})
 	if err != nil {
 		return fmt.Errorf("sign the transaction that node %d filled: %w", home, err)

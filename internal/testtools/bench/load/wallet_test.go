@@ -30,7 +30,7 @@ type walletTrace struct {
 	Steps            [][]string
 }
 
-// walletNode suggests nonce 7, 90,000 gas, a tip of 3 and a base fee of 1,000.
+// walletNode suggests nonce 7, 900,000 gas, a tip of 3 and a base fee of 1,000.
 type walletNode struct{ nullReceiptCount atomic.Int64 }
 
 func (*walletNode) ChainId() hexutil.Uint                                   { return 1 } //nolint:revive // the Go name determines the JSON-RPC name
@@ -38,7 +38,7 @@ func (*walletNode) BlockNumber() hexutil.Uint                               { re
 func (*walletNode) GasPrice() hexutil.Uint                                  { return 2003 }
 func (*walletNode) MaxPriorityFeePerGas() hexutil.Uint                      { return 3 }
 func (*walletNode) GetTransactionCount(common.Address, string) hexutil.Uint { return 7 }
-func (*walletNode) EstimateGas(walletDraft) hexutil.Uint                    { return 90_000 }
+func (*walletNode) EstimateGas(walletDraft) hexutil.Uint                    { return 900_000 }
 func (*walletNode) SendRawTransaction(hexutil.Bytes) common.Hash            { return common.Hash{} }
 func (*walletNode) GetTransactionByHash(common.Hash) struct{}               { return struct{}{} }
 
@@ -56,7 +56,7 @@ func (n *walletNode) GetTransactionReceipt(common.Hash) any {
 type fillingNode struct{}
 
 func (fillingNode) FillTransaction(walletDraft) map[string]map[string]hexutil.Uint {
-	return map[string]map[string]hexutil.Uint{"tx": {"nonce": 7, "gas": 90_000, "maxPriorityFeePerGas": 3, "maxFeePerGas": 2003}}
+	return map[string]map[string]hexutil.Uint{"tx": {"nonce": 7, "gas": 900_000, "maxPriorityFeePerGas": 3, "maxFeePerGas": 2003}}
 }
 
 // startWalletNode returns the URL of a node that behaves as trace says, and a function that lists its requests so far.
@@ -130,7 +130,7 @@ func TestWalletsMakeTheRequestsOfTheLibraries(t *testing.T) {
 			if trace.LacksFill {
 				expectedCap = 1203
 			}
-			require.Equal(t, []uint64{7, 90_000, 3, expectedCap}, []uint64{sent.Nonce(), sent.Gas(), sent.GasTipCap().Uint64(), sent.GasFeeCap().Uint64()})
+			require.Equal(t, []uint64{7, 900_000, 3, expectedCap}, []uint64{sent.Nonce(), sent.Gas(), sent.GasTipCap().Uint64(), sent.GasFeeCap().Uint64()})
 		})
 	}
 }

@@ -1,0 +1,120 @@
+package peerblocks
+
+import (
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
+)
+
+// transactionOverheadBytes estimates the memory of a decoded transaction and its receipt, apart from their data.
+const transactionOverheadBytes = 2 << 10
+
+// Block is a certified block from a peer. It is never mutated.
+type Block struct {
+	// Block has no Senders, because recovering them all would cost a sixth of an execution.
+	*execution.Block
+	signer      types.Signer
+	proof       receiptproof.BlockProof
+	getProver   func() (*receiptproof.Prover, error)
+	indexByHash map[common.Hash]uint
+	byteCount   int
+}
+
+func newBlock(decoded *execution.Block, proof receiptproof.BlockProof, signer types.Signer) *Block {
+	b := &Block{Block: decoded, signer: signer, proof: proof, indexByHash: make(map[common.Hash]uint, len(decoded.Receipts))}
+	b.getProver = sync.OnceValues(func() (*receiptproof.Prover, error) {
+		return receiptproof.NewProver(decoded.Header(), decoded.Transactions(), decoded.Receipts)
+	})
+	for index, receipt := range decoded.Receipts {
+		b.indexByHash[receipt.TxHash] = uint(index)
+		// The tries of the prover have a second copy of the data.
+		b.byteCount += transactionOverheadBytes + 2*(int(decoded.Transactions()[index].Size())+int(receipt.Size()))
+	}
+	return b
+}
+
+// GetTransaction returns the transaction at index, and recovers its sender.
+func (b *Block) GetTransaction(index uint) (*execution.IncludedTransaction, error) {
+	transaction := b.Transactions()[index]
+	sender, err := types.Sender(b.signer, transaction)
+	return &execution.IncludedTransaction{Transaction: transaction, Sender: sender, Receipt: b.Receipts[index], BlockTime: b.Time()}, err
+}
+
+// ProveReceipt returns the encoded proof of the receipt at index.
+func (b *Block) ProveReceipt(index uint) ([]byte, error) {
+	prover, err := b.getProver()
+	if err != nil {
+		return nil, err
+	}
+	return prover.ProveReceipt(b.proof, uint32(index)), nil
+}
+
+// Blocks has consecutive heights, in ascending order. Its elements are never replaced.
+type Blocks []*Block
+
+// GetLast returns nil if b is empty.
+func (b Blocks) GetLast() *Block {
+	if len(b) == 0 {
+		return nil
+	}
+	return b[len(b)-1]
+}
+
+// SelectAbove returns the blocks above height.
+func (b Blocks) SelectAbove(height protocol.Height) Blocks {
+	for len(b) > 0 && b[0].Height() <= height {
+		b = b[1:]
+	}
+	return b
+}
+
+// FindBlock returns the block at height, or nil.
+func (b Blocks) FindBlock(height protocol.Height) *Block {
+	if len(b) == 0 || height < b[0].Height() || height > b.GetLast().Height() {
+		return nil
+	}
+	return b[height-b[0].Height()]
+}
+
+// FindTransaction returns the location of the transaction with hash.
+func (b Blocks) FindTransaction(hash common.Hash) (_ execution.TransactionLocation, isFound bool) {
+	for _, block := range b {
+		if index, exists := block.indexByHash[hash]; exists {
+			return execution.TransactionLocation{Height: block.Height(), Index: index}, true
+		}
+	}
+	return execution.TransactionLocation{}, false
+}
+
+// AdvanceNonce returns the nonce of sender after b, given that before b. sender must have no code before b, and must not be created
+// as a contract in b. Only its transactions can then raise the nonce, unless it signs an EIP-7702 authorization: isKnown is then false.
+func (b Blocks) AdvanceNonce(sender common.Address, nonce uint64) (_ uint64, isKnown bool) {
+	for _, block := range b {
+		for _, transaction := range block.Transactions() {
+			if transaction.Nonce() == nonce {
+				// A transaction keeps its sender, so each is recovered at most once. That of a certified block has one.
+				if recovered, _ := types.Sender(block.signer, transaction); recovered == sender {
+					nonce++
+				}
+			}
+			for _, authorization := range transaction.SetCodeAuthorizations() {
+				if authorization.Nonce == nonce { // The signer is not recovered, because no cache would bound that cost.
+					return 0, false
+				}
+			}
+		}
+	}
+	return nonce, true
+}
+
+func (b Blocks) countBytes() (byteCount int) {
+	for _, block := range b {
+		byteCount += block.byteCount
+	}
+	return byteCount
+}

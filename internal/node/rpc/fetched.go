@@ -1,0 +1,126 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// This file lets a node that executes late serve a wallet from the blocks of package peerblocks.
+
+// errNeedsExecution reports that the fetched blocks do not determine the result of a read.
+var errNeedsExecution = errors.New("the read needs the state after the fetched blocks")
+
+// fetchedReader is a chainReader that also gets the fetched blocks above chain.latest. If there are any, they and not
+// chain end with the latest block. It may return errNeedsExecution, and then runs again without any, on a confirmed snapshot.
+type fetchedReader func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error)
+
+// checkCurrent returns the reason why the request of ctx must be refused, if there is one.
+func (s *Server) checkCurrent(ctx context.Context) error {
+	if readiness.AcceptsFetchedBlocks(ctx) {
+		return s.checkFollowing()
+	}
+	return s.config.Checkpoints.CheckCurrent()
+}
+
+// checkFollowing is checkCurrent for a request that needs no recent state.
+func (s *Server) checkFollowing() error {
+	s.config.PeerBlocks.RecordDemand()
+	return s.config.Checkpoints.CheckFollowing()
+}
+
+// serveFetched is serveChain for a fetchedReader.
+func (s *Server) serveFetched(ctx context.Context, needsLatest bool, read fetchedReader) (json.RawMessage, error) {
+	s.config.PeerBlocks.RecordDemand()
+	var needsExecution bool
+	result, err := s.serveChain(readiness.AcceptFetchedBlocks(ctx), needsLatest, func(ctx context.Context, chain snapshot) (any, error) {
+		fetched := s.config.PeerBlocks.Load()
+		chain.latest = s.config.Checkpoints.Certified().Load().Height // It covers the blocks that the cache has dropped.
+		result, err := read(ctx, chain, fetched.SelectAbove(chain.latest))
+		if needsExecution = errors.Is(err, errNeedsExecution); needsExecution {
+			return nil, errNullResult
+		}
+		return result, err
+	})
+	if err != nil || !needsExecution {
+		return result, err
+	}
+	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) { return read(ctx, chain, nil) })
+}
+
+// serveAdvice serves a suggestion, for which the node's latest block is recent enough. A failure is no suggestion:
+// it may result from a transaction that the node has not executed, so read then runs again on a confirmed snapshot.
+func (s *Server) serveAdvice(ctx context.Context, id pinapi.BlockID, read chainReader) (json.RawMessage, error) {
+	if !isBlockTag(id) {
+		return s.serveImmutable(ctx, read)
+	}
+	return s.serveFetched(ctx, false, func(ctx context.Context, chain snapshot, _ peerblocks.Blocks) (any, error) {
+		mayBeStale := chain.isUnconfirmed
+		chain.isUnconfirmed = false
+		result, err := read(ctx, chain)
+		return result, deferFailure(ctx, mayBeStale, err)
+	})
+}
+
+// deferFailure replaces an error that a later state may not cause with errNeedsExecution, if mayBeStale is set.
+func deferFailure(ctx context.Context, mayBeStale bool, err error) error {
+	if mayBeStale && err != nil && ctx.Err() == nil && !errors.Is(err, errkind.ErrCorrupt) {
+		return errNeedsExecution
+	}
+	return err
+}
+
+// readPendingNonce returns the nonce that follows the transactions of address in state, in fetched and in the mempool.
+// isSigner states that address has a key, so that no contract can be created there.
+func (s *Server) readPendingNonce(state *execution.State, fetched peerblocks.Blocks, address common.Address, isSigner bool) (uint64, error) {
+	if len(fetched) == 0 {
+		return s.config.Pool.GetPendingNonce(address)
+	}
+	nonce, nonceErr := state.GetNonce(address)
+	code, codeErr := state.GetCode(address)
+	if err := errors.Join(nonceErr, codeErr); err != nil {
+		return 0, err
+	}
+	if len(code) > 0 || nonce == 0 && !isSigner {
+		return 0, errNeedsExecution
+	}
+	nonce, isKnown := fetched.AdvanceNonce(address, nonce)
+	if !isKnown {
+		return 0, errNeedsExecution
+	}
+	return s.config.Pool.GetPendingNonceFrom(address, nonce)
+}
+
+// waitForFetched returns the location of accepted if a fetched block has it before it leaves the mempool and before ctx ends.
+func (s *Server) waitForFetched(ctx context.Context, accepted *acceptedSend) (_ execution.TransactionLocation, isFetched bool) {
+	for {
+		fetched, changed := s.config.PeerBlocks.Watch()
+		if location, isFound := fetched.FindTransaction(accepted.Hash()); isFound {
+			return location, true
+		}
+		select {
+		case <-changed:
+			continue
+		case <-accepted.Done():
+		case <-ctx.Done():
+		}
+		return execution.TransactionLocation{}, false
+	}
+}
+
+// waitForBlock returns the fetched block at height, or else nil once the node has certified that height.
+func (s *Server) waitForBlock(ctx context.Context, height protocol.Height) (*peerblocks.Block, error) {
+	if fetched := s.config.PeerBlocks.Load().FindBlock(height); fetched != nil {
+		return fetched, nil
+	}
+	return nil, s.certifiedWaiters.waitForHeight(ctx, height)
+}

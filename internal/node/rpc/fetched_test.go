@@ -1,0 +1,174 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerblocks"
+	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// slowNode has no lease, and finalizes the payloads of peer without executing them. Both have the same genesis.
+type slowNode struct {
+	*testNode
+	peer             *testNode
+	networkCertified watch.Value[protocol.CertifiedCheckpoint]
+}
+
+func (*slowNode) HasFallenBehind() bool                     { return true }
+func (*slowNode) CountBlocks(time.Duration) protocol.Height { return 100 }
+func (n *slowNode) RecordFetched(height protocol.Height)    { n.fetchedHeight.Store(height) }
+
+// fetchBlock returns one block, as a peer may.
+func (n *slowNode) fetchBlock(_ context.Context, heights gaps.Range, hash common.Hash) ([]*execution.Block, error) {
+	original, err := n.peer.Chain.GetBlock(heights.Last)
+	if err != nil {
+		return nil, err
+	}
+	payload, _ := n.peer.getPayload(heights.Last)
+	block, err := n.Chain.DecodeBlockWithoutSenders(execution.EncodeBlock(original), hash, payload)
+	return []*execution.Block{block}, err
+}
+
+// startSlowNode returns a node that has executed one transfer of account 0.
+func startSlowNode(t *testing.T) *slowNode {
+	n := &slowNode{testNode: startNode(t), peer: startNode(t)}
+	n.peer.commitBlock(n.peer.signTransfer(0))
+	n.catchUp()
+	n.currentError.Store(errkind.Unavailablef("the lease has ended"))
+	n.waitForConfirmation.Store(func(ctx context.Context, _ time.Time) error {
+		if readiness.AcceptsFetchedBlocks(ctx) {
+			return nil
+		}
+		return context.DeadlineExceeded
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	n.server.config.PeerBlocks.RecordDemand()
+	running.Go(func() {
+		assert.NoError(t, n.server.config.PeerBlocks.Run(t.Context(), peerblocks.Source{
+			Network: n.Network, Readiness: n, Certified: &n.certified, NetworkCertified: &n.networkCertified, Finalized: &n.finalized, FetchBlocks: n.fetchBlock,
+		}))
+	})
+	return n
+}
+
+// followPeer returns once the node has fetched every block of its peer.
+func (n *slowNode) followPeer() {
+	latest := n.peer.certified.Load()
+	n.finalized.Store(n.peer.finalized.Load())
+	n.networkCertified.Store(latest)
+	require.Eventually(n.t, func() bool { return n.fetchedHeight.Load() == latest.Height }, testTimeout, pollInterval)
+}
+
+// catchUp executes and certifies every block of the peer.
+func (n *slowNode) catchUp() {
+	for height := n.Chain.Head().Load().Height() + 1; height <= n.peer.certified.Load().Height; height++ {
+		n.certifyBlock(n.executePayload(&mustSucceed(n.peer.getPayload(height))(n.t).Payload))
+	}
+	n.currentError.Store(nil)
+	n.waitForConfirmation.Store(nil)
+}
+
+func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
+	node := startSlowNode(t)
+	peer, sender := node.peer, node.Accounts[0].Address
+	register := peer.deployRegister()
+	logging := peer.commitBlock(peer.signCall(1, register, encodeSet(1)), peer.signCall(0, register, encodeSet(2))).Transactions()[1]
+	peer.commitBlock(peer.signTransfer(2))
+	node.followPeer()
+
+	compareAnswers := func() {
+		for _, call := range [][]any{
+			{"eth_blockNumber"},
+			{"eth_getBlockByNumber", "latest", false},
+			{"eth_getTransactionCount", sender, "pending"},
+			{"eth_getTransactionReceipt", logging.Hash()},
+			{"eth_getTransactionReceipt", common.Hash{1}},
+			{"pin_getReceiptProof", common.Hash{1}},
+			{"eth_fillTransaction", jsonObject{"from": sender, "to": sender}},
+			{"eth_fillTransaction", jsonObject{"from": node.Accounts[1].Address, "to": sender}},
+			{"eth_estimateGas", jsonObject{"from": sender, "to": sender}},
+			{"eth_gasPrice"},
+			{"eth_maxPriorityFeePerGas"},
+		} {
+			method := call[0].(string)
+			require.Equal(t, mustSucceed(peer.callMethod(method, call[1:]...))(t), mustSucceed(node.callMethod(method, call[1:]...))(t), method)
+		}
+		expected := mustSucceed(peer.client.GetVerifiedReceipt(t.Context(), logging.Hash()))(t)
+		requireEqualJSON(t, expected, mustSucceed(node.client.GetVerifiedReceipt(t.Context(), logging.Hash()))(t))
+	}
+	compareAnswers()
+	node.catchUp()
+	require.Eventually(t, func() bool { return len(node.server.config.PeerBlocks.Load()) == 0 }, testTimeout, pollInterval)
+	compareAnswers()
+}
+
+func TestSlowNodeAnswersNothingThatNeedsTheLatestState(t *testing.T) {
+	node := startSlowNode(t)
+	peer, sender, delegating := node.peer, node.Accounts[0].Address, node.Accounts[3].Address
+	user := crypto.PubkeyToAddress(mustSucceed(crypto.GenerateKey())(t).PublicKey)
+	register := peer.deployRegister()
+	peer.commitBlock(peer.signPayment(peer.Accounts[1], user, 1, 1))
+	authorization := mustSucceed(types.SignSetCode(node.Accounts[3].Key, types.SetCodeAuthorization{Address: *register}))(t)
+	delegation := mustSucceed(peer.fillTransaction(jsonObject{"to": sender, "authorizationList": []any{authorization}}))(t)
+	peer.commitBlock(mustSucceed(types.SignTx(delegation, peer.client.Verifier().Signer(), node.Accounts[0].Key))(t))
+	require.EqualValues(t, 1, mustSucceed(peer.GetHeadState().GetNonce(delegating))(t))
+	node.followPeer()
+
+	for name, call := range map[string][]any{
+		"a balance":                      {"eth_getBalance", user},
+		"a fee history":                  {"eth_feeHistory", 1, "latest"},
+		"a call":                         {"eth_call", jsonObject{"to": register}},
+		"the state at a fetched height":  {"eth_getCode", register, hexutil.Uint64(node.fetchedHeight.Load())},
+		"the nonce of a new contract":    {"eth_getTransactionCount", register, "pending"},
+		"the nonce of an authority":      {"eth_fillTransaction", jsonObject{"from": delegating, "to": sender}},
+		"an estimate that fails here":    {"eth_estimateGas", jsonObject{"from": user, "to": sender, "value": "0x1"}},
+		"a filled estimate that fails":   {"eth_fillTransaction", jsonObject{"from": user, "to": sender, "value": "0x1", "nonce": "0x0"}},
+		"the senders of a fetched block": {"eth_getBlockByNumber", "latest", true},
+	} {
+		result, err := node.callMethod(call[0].(string), call[1:]...)
+		require.True(t, client.IsSyncing(err), "%s: result %v and error %v", name, result, err)
+	}
+}
+
+func TestSlowNodeAcceptsSendsAndReturnsTheirReceiptsBeforeItExecutes(t *testing.T) {
+	node, ctx := startSlowNode(t), t.Context()
+	peer := node.peer
+	require.True(t, client.IsSyncing(node.client.SendTransaction(ctx, node.signTransfer(5))), "it has fetched nothing")
+	peer.commitBlock(peer.signTransfer(0))
+	node.followPeer()
+
+	verified, synchronous, polled := peer.signTransfer(0), peer.signTransfer(1), peer.signTransfer(2)
+	require.NoError(t, node.client.SendTransaction(ctx, polled))
+	waits := []func() (*types.Receipt, error){
+		node.startSend(node.client, verified),
+		startCall(func() (*types.Receipt, error) {
+			return node.client.SendTransactionSync(ctx, synchronous, new(maxReceiptTimeout))
+		}),
+		func() (*types.Receipt, error) { return node.client.TransactionReceipt(ctx, polled.Hash()) },
+	}
+	node.waitUntilPooled(verified, synchronous)
+	require.EqualValues(t, 3, mustSucceed(node.client.PendingNonceAt(ctx, node.Accounts[0].Address))(t), "executed, fetched and pooled")
+	block := peer.commitBlock(verified, synchronous, polled)
+	node.followPeer()
+	for index, waitForReceipt := range waits {
+		receipt := mustSucceed(waitForReceipt())(t)
+		require.Equal(t, []any{block.Hash(), uint(index)}, []any{receipt.BlockHash, receipt.TransactionIndex})
+	}
+}
