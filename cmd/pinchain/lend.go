@@ -64,10 +64,11 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	}
 	addGroup("Queries:", "0", session.newQueryVerbs())
 	addGroup("User commands:", "0", session.newUserVerbs())
+	addGroup("New borrowers:", "0", session.newRegistrationVerbs())
 	addGroup("Lender commands:", "0", session.newLenderVerbs())
 	addGroup("Services:", layout.OperatorAccount, []*cobra.Command{session.newPriceFeedVerb(), session.newLiquidatorVerb()})
 	addGroup("Operator commands:", layout.OperatorAccount, slices.Concat(
-		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(slices.Concat(session.newOperatorVerbs(), session.newVaultVerbs(), session.newRotationVerbs())),
+		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(slices.Concat(session.newOperatorVerbs(), session.newVaultVerbs(), session.newGasGrantVerbs(), session.newRotationVerbs())),
 		[]*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
 	return command
 }

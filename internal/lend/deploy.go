@@ -154,6 +154,8 @@ func (d Deployment) ListDepositSchemes(chainID uint64) (schemes []DepositScheme,
 type Call struct {
 	To   *common.Address
 	Data []byte
+	// Value is in wei. Nil means zero.
+	Value *big.Int
 }
 
 // implementationCodes creates the modules of the contract. The constructor of each but the first takes the one before it.

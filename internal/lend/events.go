@@ -65,6 +65,9 @@ func (a argumentsByName) formatArgument(name string) string {
 			"max", "maxRepayment", "needed", "poolBalance", "price", "referencePrice", "repayment":
 			return FormatAmount(value)
 		}
+		if strings.HasSuffix(name, "Wei") {
+			return FormatWei(value)
+		}
 		return value.String()
 	case uint64:
 		if name == "collateral" || name == "value" || strings.HasSuffix(name, "Value") {

@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -23,7 +24,7 @@ func (p *Proposal) EncodeBatchFile(chainID uint64, name string) ([]byte, error) 
 	type object = map[string]any
 	transactions := []object{}
 	for _, call := range p.Calls {
-		transactions = append(transactions, object{"to": call.To.Hex(), "value": "0", "data": hexutil.Bytes(call.Data)})
+		transactions = append(transactions, object{"to": call.To.Hex(), "value": cmp.Or(call.Value, common.Big0).String(), "data": hexutil.Bytes(call.Data)})
 	}
 	return json.MarshalIndent(object{
 		"version": "1.0", "chainId": fmt.Sprint(chainID), "createdAt": 0, "transactions": transactions,
@@ -46,13 +47,20 @@ func (c *Client) sendOrPropose(ctx context.Context, call Call) (*types.Receipt, 
 	}
 	// A call that follows an approval depends on it, and was simulated up to the transfer before.
 	if calls := c.Proposal.Calls; len(calls) == 0 || *calls[len(calls)-1].To != c.Deployment.Token {
-		if _, err := QueryAgreeingNodes(ctx, c.node, func(ctx context.Context, node Node) ([]byte, error) {
-			output, err := node.CallContract(ctx, ethereum.CallMsg{From: c.Proposal.Sender, To: call.To, Data: call.Data}, nil)
-			return output, convertRevert(err)
-		}); err != nil {
+		if err := c.simulateCall(ctx, call); err != nil {
 			return nil, err
 		}
 	}
 	c.Proposal.Calls = append(c.Proposal.Calls, call)
 	return nil, nil
+}
+
+// simulateCall returns the error with which the contract would refuse call.
+func (c *Client) simulateCall(ctx context.Context, call Call) error {
+	message := ethereum.CallMsg{From: c.getCaller(), To: call.To, Data: call.Data, Value: call.Value}
+	_, err := QueryAgreeingNodes(ctx, c.node, func(ctx context.Context, node Node) ([]byte, error) {
+		output, err := node.CallContract(ctx, message, nil)
+		return output, convertRevert(err)
+	})
+	return err
 }

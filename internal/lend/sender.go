@@ -96,7 +96,7 @@ func (s *sender) sendCall(ctx context.Context, call Call) (*types.Receipt, error
 func (s *sender) sendCallAtNonce(ctx context.Context, call Call, fixedNonce *uint64) (*types.Receipt, uint64, error) {
 	s.nonceMutex.Lock()
 	defer s.nonceMutex.Unlock()
-	message := ethereum.CallMsg{From: s.address, To: call.To, Data: call.Data}
+	message := ethereum.CallMsg{From: s.address, To: call.To, Data: call.Data, Value: call.Value}
 	q, err := fetchQuote(ctx, s.node, message, s.receiptHeight)
 	if err != nil {
 		return nil, 0, err
@@ -170,6 +170,7 @@ func (s *sender) signTransaction(message ethereum.CallMsg, q quote) (*types.Tran
 		GasFeeCap:  new(big.Int).Add(q.tip, new(big.Int).Lsh(q.baseFee, 1)),
 		Gas:        min(q.gas+q.gas/4+gasMargin, params.MaxTxGas),
 		To:         message.To,
+		Value:      message.Value,
 		Data:       message.Data,
 		AccessList: types.AccessList{{Address: salt, StorageKeys: []common.Hash{}}},
 	})

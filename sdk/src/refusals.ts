@@ -20,6 +20,7 @@ const formatCoins = (value: Argument) => `${formatUnits(BigInt(value), coinDecim
 
 const explanations: Record<string, ((...values: Argument[]) => string) | undefined> = {
   AlreadyCredited: (_, account) => `The deposit was already credited to ${account}.`,
+  CollateralTooSmallForGrant: (collateral, minimum) => `Starter gas needs ${formatCoins(minimum)} of collateral, and the account would have ${formatCoins(collateral)}.`,
   DebtCeilingExceeded: (_, ceiling) => `All loans together would exceed the debt ceiling of ${formatTokens(ceiling)}.`,
   DebtLimitExceeded: (debt, limit) =>
     `A debt of ${formatTokens(debt)} would exceed the limit of ${formatTokens(limit)} that the collateral allows.`,
@@ -30,6 +31,8 @@ const explanations: Record<string, ((...values: Argument[]) => string) | undefin
   ERC20InsufficientBalance: (_, balance, needed) =>
     `The account holds ${formatTokens(balance)}, but needs ${formatTokens(needed)}.`,
   EnforcedPause: () => "The operator has paused claims, loans, and withdrawals from positions with debt. Repayments still work.",
+  GasAlreadyGranted: () => "The account has already had its starter gas.",
+  GasGrantsExhausted: () => "No starter gas is left today. Try again tomorrow, or get native tokens from another account.",
   InsufficientConfirmations: (count, required) => `The deposit has ${count} of ${required} required confirmations.`,
   InsufficientLiquidity: (_, balance) => `The pool can lend only ${formatTokens(balance)} now.`,
   InvalidPayeeScript: () => "The payout address is not P2PKH, P2SH, P2WPKH, P2WSH or P2TR.",

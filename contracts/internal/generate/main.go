@@ -88,7 +88,15 @@ func (b binding) writeFile(abiByContract map[string]string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(b.outputPath, []byte(code), 0o644)
+	return writeIfChanged(b.outputPath, code)
+}
+
+// writeIfChanged leaves a current file untouched, so that a compiler may read it meanwhile.
+func writeIfChanged(filePath, content string) error {
+	if current, err := os.ReadFile(filePath); err == nil && string(current) == content {
+		return nil
+	}
+	return os.WriteFile(filePath, []byte(content), 0o644)
 }
 
 func getContractName(sourcePath string) string {

@@ -3,7 +3,6 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"strings"
 )
 
@@ -29,5 +28,5 @@ func writeTypeScriptABIs(abiByContract map[string]string) error {
 		}
 		source.WriteString("] as const;\n")
 	}
-	return os.WriteFile(typeScriptPath, []byte(source.String()), 0o644)
+	return writeIfChanged(typeScriptPath, source.String())
 }

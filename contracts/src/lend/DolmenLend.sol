@@ -8,8 +8,9 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {LendAudits} from "./LendAudits.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {LendModule} from "./LendModule.sol";
+import {LendRegistration} from "./LendRegistration.sol";
 import {LendTimelock} from "./LendTimelock.sol";
-import {DebtStatus, DepositState, DepositView, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
+import {DebtStatus, DepositState, DepositView, GasGrantTerms, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
 
 /// @notice Lends an ERC-20 token from a pool against deposits on the external chain.
 /// @dev This contract has the frequent operations. `LendCustody` and `LendAdministration` add the others at the same address.
@@ -123,6 +124,11 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         _reportBadDebt(deposit.account, collateral);
         if (debt != 0 && _isCollateralExhausted(_positions[deposit.account])) _writeOffDebt(deposit.account);
         _token.safeTransferFrom(msg.sender, address(this), repayment);
+    }
+
+    /// @notice See `LendRegistration`. It is declared here because the fallback function accepts no value.
+    function configureGasGrants(GasGrantTerms calldata terms) external payable {
+        _delegateToNextModule(abi.encodeCall(LendRegistration.configureGasGrants, (terms)));
     }
 
     /// @notice Up to `maxCount` accounts from `startIndex` on, in the order of their first credit, with their positions.

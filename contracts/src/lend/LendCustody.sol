@@ -1,7 +1,6 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {IAccessControl} from "@openzeppelin/contracts/access/IAccessControl.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {IExternalChain} from "../IExternalChain.sol";
@@ -9,14 +8,17 @@ import {DepositKeys} from "./DepositKeys.sol";
 import {LendBatches} from "./LendBatches.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendPayouts} from "./LendPayouts.sol";
+import {LendRegistration} from "./LendRegistration.sol";
 import {ANCHOR_VALUE, DepositState} from "./LendTypes.sol";
 import {PaymentEncoding} from "./PaymentEncoding.sol";
 
-/// @notice The module of Dolmen Lend for payouts, migrations and batches.
+/// @notice The module of Dolmen Lend for payouts, migrations, batches and registrations.
 /// @dev A migration is a payout to the deposit address of the newest key version. Its output, the successor, replaces the
 /// deposit at once. A successor spends its predecessor, so at most one output of a deposit is unspent at any pin,
 /// and `_isSpendable` accepts whichever it is.
-contract LendCustody is LendPayouts, LendBatches, LendModule {
+contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
+    bytes32 private constant ADMIN_ROLE = 0;
+
     event DepositMigrated(address indexed account, bytes32 indexed outputId, bytes32 successorTxid, uint64 feeValue);
     event PayoutReissued(bytes32 indexed outputId);
 
@@ -25,13 +27,6 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
     error AlreadyMigrated(uint8 keyVersion);
     error PayoutNotReissuable(bytes32 outputId);
 
-    /// @dev The roles are in the next module.
-    modifier onlyAdmin() {
-        bool isAdmin = IAccessControl(address(this)).hasRole(0, msg.sender);
-        require(isAdmin, IAccessControl.AccessControlUnauthorizedAccount(msg.sender, 0));
-        _;
-    }
-
     /// @param administration A `LendAdministration`.
     constructor(address administration) LendModule(administration) {}
 
@@ -39,7 +34,7 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
     /// one fee for each key version, which waits for the timelock.
     /// @param feeValue The external fee plus the anchor. It is deducted from the deposit, and is at most a tenth of it.
     /// Its rate is at most the upper bound of `setFeeRateBounds`.
-    function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyAdmin {
+    function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyHolder(ADMIN_ROLE) {
         Deposit memory deposit = _deposits[outputId];
         (DepositState state, uint256 index) = _locateDeposit(outputId);
         require(state <= DepositState.EVICTED, UnexpectedDepositState(state));
@@ -67,7 +62,7 @@ contract LendCustody is LendPayouts, LendBatches, LendModule {
 
     /// @notice Gives a payment to a release or seizure from before version 4 whose output is unspent.
     /// If a transaction that was signed earlier spends the output instead, the payout reads STOLEN.
-    function reissuePayout(bytes32 outputId) external onlyAdmin {
+    function reissuePayout(bytes32 outputId) external onlyHolder(ADMIN_ROLE) {
         Payout storage payout = _getExistingPayout(outputId);
         bool isUnspent = _getOutput(outputId).status == IExternalChain.Status.UNSPENT;
         require(isUnspent && payout.feeRate == 0 && payout.depositState != DepositState.MIGRATED, PayoutNotReissuable(outputId));

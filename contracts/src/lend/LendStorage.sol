@@ -4,7 +4,17 @@ pragma solidity ^0.8.28;
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
 import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
-import {DebtStatus, DepositState, Operation, PayoutStatus, PRICE_RANGE_COUNT, RiskParameters, VaultTerms} from "./LendTypes.sol";
+import {
+    DebtStatus,
+    DepositState,
+    GasGrantTerms,
+    Operation,
+    PayoutStatus,
+    PRICE_RANGE_COUNT,
+    Registration,
+    RiskParameters,
+    VaultTerms
+} from "./LendTypes.sol";
 
 // The whole layout is in one contract.
 // solhint-disable max-states-count
@@ -143,4 +153,12 @@ abstract contract LendStorage {
     uint96 internal _totalPrincipal;
     uint160 internal _totalWeightedRate;
     uint256 internal _writtenOffDebt;
+
+    /// @dev The keys of `_registrations`, in the order of their registration.
+    address[] internal _registeredAccounts;
+    mapping(address account => Registration) internal _registrations;
+    GasGrantTerms internal _gasGrantTerms;
+    /// @dev The UTC day of the last grant, and the number of grants on that day.
+    uint32 internal _grantDay;
+    uint32 internal _dailyGrantCount;
 }

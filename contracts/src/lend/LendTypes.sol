@@ -159,3 +159,24 @@ struct VaultView {
     uint16 interestRateBps;
     VaultTerms terms;
 }
+
+struct Registration {
+    bool isRegistered;
+    bool hasGasGrant;
+}
+
+struct GasGrantTerms {
+    /// The native tokens of one grant; 0 disables the grants.
+    uint96 grantWei;
+    /// The collateral that an account needs for its grant.
+    uint64 minCollateralValue;
+    /// The most grants in one UTC day.
+    uint32 maxDailyCount;
+}
+
+struct GasGrantsView {
+    GasGrantTerms terms;
+    uint256 budgetWei;
+    /// The grants that today's limit and the budget still allow.
+    uint256 remainingCount;
+}

@@ -1,0 +1,85 @@
+package lend
+
+import (
+	"context"
+	"math/big"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin"
+)
+
+const (
+	// RegistrationPageLength is the most accounts that one ListRegisteredAccounts call returns.
+	RegistrationPageLength = 256
+	// NativeDecimals is the number of decimal places of the native token, which pays for gas.
+	NativeDecimals = 18
+)
+
+// FormatWei returns wei in whole native tokens, with the unit.
+func FormatWei(wei *big.Int) string { return FormatDecimal(wei, NativeDecimals) + " native" }
+
+// ListRegisteredAccounts returns the accounts from startIndex on. The last page is shorter than RegistrationPageLength.
+// A contract below version 4 has none.
+func (r *Reader) ListRegisteredAccounts(ctx context.Context, startIndex int) ([]common.Address, error) {
+	input := lendBinding.PackListRegisteredAccounts(big.NewInt(int64(startIndex)), big.NewInt(RegistrationPageLength))
+	return readAddedView(ctx, r, input, func(output []byte) ([]common.Address, error) {
+		accounts, err := lendBinding.UnpackListRegisteredAccounts(output)
+		if len(accounts) > RegistrationPageLength {
+			return nil, errOversizedPage
+		}
+		return accounts, err
+	}, nil)
+}
+
+// ListAllRegisteredAccounts reads every page of ListRegisteredAccounts.
+func (r *Reader) ListAllRegisteredAccounts(ctx context.Context) (accounts []common.Address, _ error) {
+	for {
+		page, err := r.ListRegisteredAccounts(ctx, len(accounts))
+		if accounts = append(accounts, page...); err != nil || len(page) < RegistrationPageLength {
+			return accounts, err
+		}
+	}
+}
+
+// GetGasGrants returns the terms and the remaining budget of the gas grants.
+func (r *Reader) GetGasGrants(ctx context.Context) (contracts.GasGrantsView, error) {
+	if err := r.CheckVersion4(ctx); err != nil {
+		return contracts.GasGrantsView{}, err
+	}
+	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetGasGrants(), lendBinding.UnpackGetGasGrants)
+}
+
+// RegisterAccounts makes the custodian claim the deposits of accounts.
+func (c *Client) RegisterAccounts(ctx context.Context, accounts []common.Address) (*types.Receipt, error) {
+	return c.sendToVersion4(ctx, lendBinding.PackRegisterAccounts(accounts))
+}
+
+// ClaimFirstDeposit credits outpoint unless account already has it, registers account, and has the contract send it a gas grant.
+// It first simulates the call without the nonce lock, so that refused calls delay no other one.
+func (c *Client) ClaimFirstDeposit(ctx context.Context, account common.Address, keyVersion uint8, outpoint wire.OutPoint) (*types.Receipt, error) {
+	if err := c.CheckVersion4(ctx); err != nil {
+		return nil, err
+	}
+	input := lendBinding.PackClaimFirstDeposit(account, keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index)
+	if err := c.simulateCall(ctx, Call{To: &c.Deployment.Lend, Data: input}); err != nil {
+		return nil, err
+	}
+	return c.sendToLend(ctx, input)
+}
+
+// ConfigureGasGrants replaces the terms of the gas grants, and adds addedWei to their budget.
+func (c *Client) ConfigureGasGrants(ctx context.Context, terms contracts.GasGrantTerms, addedWei *big.Int) (*types.Receipt, error) {
+	if err := c.CheckVersion4(ctx); err != nil {
+		return nil, err
+	}
+	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackConfigureGasGrants(terms), Value: addedWei})
+}
+
+// WithdrawGasBudget returns wei of the budget of the gas grants to the caller.
+func (c *Client) WithdrawGasBudget(ctx context.Context, wei *big.Int) (*types.Receipt, error) {
+	return c.sendToVersion4(ctx, lendBinding.PackWithdrawGasBudget(c.getCaller(), wei))
+}
