@@ -62,13 +62,13 @@ linters:
           deny:
             - { pkg: github.com/pinchain/pinchain/internal/node/rpc, desc: only the node's wiring imports the RPC server }
         product:
-          files: ["**/internal/{node,lend,audit}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/{node,lend,portal,audit}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: github.com/pinchain/pinchain/internal/operator, desc: the operator's tools import the node and not the reverse }
             - { pkg: github.com/pinchain/pinchain/internal/devnet, desc: the devnet imports the node and not the reverse }
             - { pkg: github.com/pinchain/pinchain/internal/powsim, desc: the node must not depend on the simulated external chain }
         shipped:
-          files: ["**/cmd/pinchain/**", "**/internal/{node,lend,audit,operator,devnet,powsim}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/cmd/pinchain/**", "**/internal/{node,lend,portal,audit,operator,devnet,powsim}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: github.com/pinchain/pinchain/internal/simulation, desc: test tools import the product and not the reverse }
             - { pkg: github.com/pinchain/pinchain/internal/testtools, desc: test tools import the product and not the reverse }

@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts sdk test-sdk
+.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts sdk test-sdk portal test-portal
 
 # With this flag blst selects its instructions at run time. Without it, the programs need a processor with ADX.
 build dist: export CGO_CFLAGS := $(shell go env CGO_CFLAGS) -D__BLST_PORTABLE__
@@ -68,6 +68,14 @@ sdk: node_modules
 
 test-sdk: node_modules
 	node --import tsx --test --test-reporter=spec sdk/test/*.test.ts
+
+# The bundle is committed. Rebuild it after a change of internal/portal/web, the SDK, the lending contracts' ABI or a package.
+portal: node_modules
+	node tools/bundle-portal.js
+
+# Also needs Chromium.
+test-portal: build node_modules
+	node --import tsx --test --test-timeout=900000 --test-reporter=spec internal/portal/browser/*.test.ts
 
 lint-contracts: node_modules
 	npm run lint-contracts

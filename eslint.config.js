@@ -13,6 +13,10 @@ export default defineConfig(
       eqeqeq: "error",
       "no-shadow": "error",
       "prefer-const": "error",
+      "no-restricted-syntax": [
+        "error",
+        { selector: "JSXAttribute[name.name='dangerouslySetInnerHTML']", message: "Chain data must stay text." },
+      ],
       "no-restricted-properties": [
         "error",
         ...htmlSinks.map((property) => ({ property, message: "Use createElement in dom.js." })),
@@ -20,7 +24,7 @@ export default defineConfig(
     },
   },
   {
-    files: ["**/*.ts"],
+    files: ["**/*.{ts,tsx}"],
     extends: [typescript.configs.recommendedTypeChecked],
     languageOptions: { parserOptions: { projectService: true } },
     rules: {

@@ -24,6 +24,9 @@ in @eth-optimism/contracts-bedrock, which is under the MIT License.
 END
 cat "$(go env GOROOT)/LICENSE" 2>/dev/null || echo "BSD 3-Clause License: https://go.dev/LICENSE"
 
+printf '\n'
+cat internal/portal/assets/licences.gen.txt
+
 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}}@{{.Version}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u |
   while read -r module directory; do
     printf '\n======== %s\n' "$module"

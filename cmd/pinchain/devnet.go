@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/portal"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -36,6 +37,10 @@ func newDevnetCommand() *cobra.Command {
 					return err
 				}
 			}
+			config.RunsPortal = true
+			if command.Flags().Changed("rpc") && !command.Flags().Changed("portal") {
+				config.PortalAddress = "" // Another devnet may have both default ports.
+			}
 			return runDevnet(command.Context(), layout.Directory(directory), config, command.OutOrStdout())
 		},
 	}
@@ -46,6 +51,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.Var((*millisecondsFlag)(&config.Limits.BlockIntervalMilliseconds), "block-interval", "time between two blocks of a new devnet (default 100ms)")
 	flags.Uint64Var(&config.SimulatorSeed, "seed", config.SimulatorSeed, "seed of the simulator")
 	flags.StringVar(&config.FirstRPCAddress, "rpc", rpc.DefaultListenAddress, "host:port of the first validator's RPC; empty selects a free port")
+	flags.StringVar(&config.PortalAddress, "portal", portal.DefaultListenAddress, "host:port of the borrowers' web app; empty selects a free port, which is the default with --rpc")
 	flags.BoolVar(&config.RunsCustodian, "custodian", false, "also run the custodian, which claims deposits and pays releases; a new devnet gets 2 of 3 signers")
 	flags.StringSliceVar(&config.ExternalPeers, "external-peer", nil, "host:port of a regtest node, such as btcd, that replaces the simulator; repeatable")
 	command.MarkFlagsMutuallyExclusive("external-peer", "outputs")
@@ -87,11 +93,12 @@ func printDevnet(output io.Writer, network *devnet.LendingNetwork) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "\nChain ID\t%d\nGenesis\t%s\nDolmen Lend\t%s\nLoan token\t%s\n",
 		devnet.ChainID, network.Directory.GenesisPath(), network.Deployment.Lend, network.Deployment.Token)
-	fmt.Fprintf(table, "Dashboard\t%s\n", network.Validators[0].RPCURL)
+	fmt.Fprintf(table, "Dashboard\t%s\nPortal\t%s\n", network.Validators[0].RPCURL, network.PortalURL)
 	fmt.Fprint(table, "\nProcess\tEndpoint\tPID\n")
 	for index, validator := range network.Validators {
 		fmt.Fprintf(table, "%s\t%s\t%d\n", layout.ValidatorName(index), validator.RPCURL, validator.Process.PID())
 	}
+	fmt.Fprintf(table, "portal\t%s\t%d\n", network.PortalURL, network.Portal.PID())
 	if network.Custodian != nil {
 		fmt.Fprintf(table, "custodian\t-\t%d\n", network.Custodian.PID())
 	}

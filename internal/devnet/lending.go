@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -38,6 +39,9 @@ type LendingConfig struct {
 	Limits             protocol.BlockLimits
 	// RunsCustodian starts `pinchain custodian` beside the validators. A new deployment then also gets signers.
 	RunsCustodian bool
+	// RunsPortal starts `pinchain portal` at PortalAddress. An empty address selects a free port.
+	RunsPortal    bool
+	PortalAddress string
 }
 
 // DefaultLendingConfig returns a small network that runs the current executable.
@@ -62,6 +66,9 @@ type LendingNetwork struct {
 	SignerURLs []string
 	// FeeWalletScript is the output script that funds the custodian's children.
 	FeeWalletScript []byte
+	// Portal serves at PortalURL. It is nil unless LendingConfig.RunsPortal is set.
+	Portal    *process.Child
+	PortalURL string
 }
 
 // StartLending resumes the devnet in directory, after creating whatever it still lacks.
@@ -91,20 +98,22 @@ func StartLending(ctx context.Context, directory layout.Directory, config Lendin
 		return nil, fmt.Errorf("deploy Dolmen Lend: %w", err)
 	}
 	if config.RunsCustodian {
-		if err := n.startCustodian(config.Executable); err != nil {
-			n.Stop()
-			return nil, err
-		}
+		err = n.startCustodian(config.Executable)
+	}
+	if err == nil && config.RunsPortal {
+		err = n.startPortal(ctx, config.Executable, config.PortalAddress)
+	}
+	if err != nil {
+		n.Stop()
+		return nil, err
 	}
 	return n, nil
 }
 
-// ListServices returns the running custodian and signers.
+// ListServices returns the running custodian, portal and signers.
 func (n *LendingNetwork) ListServices() []*process.Child {
-	if n.Custodian == nil {
-		return n.Signers
-	}
-	return append([]*process.Child{n.Custodian}, n.Signers...)
+	services := append([]*process.Child{n.Custodian, n.Portal}, n.Signers...)
+	return slices.DeleteFunc(services, func(child *process.Child) bool { return child == nil })
 }
 
 // Stop ends the services, then the network.
@@ -113,9 +122,16 @@ func (n *LendingNetwork) Stop() {
 	n.Network.Stop()
 }
 
-// createDevnet registers the accounts with the custodian, and gives them and custodianKey gas.
+// createDevnet gives gas to the accounts, custodianKey and the portal's sponsor.
 func (n *LendingNetwork) createDevnet(ctx context.Context, directory layout.Directory, config LendingConfig, custodianKey *ecdsa.PrivateKey) error {
-	accounts := append(listPredeploys(), protocol.Account{Address: crypto.PubkeyToAddress(custodianKey.PublicKey), Balance: accountBalance})
+	sponsorKey, err := loadOrGenerateKey(directory, directory.SponsorKeyPath())
+	if err != nil {
+		return err
+	}
+	accounts := listPredeploys()
+	for _, key := range []*ecdsa.PrivateKey{custodianKey, sponsorKey} {
+		accounts = append(accounts, protocol.Account{Address: crypto.PubkeyToAddress(key.PublicKey), Balance: accountBalance})
+	}
 	var registrations strings.Builder
 	for _, name := range AccountNames {
 		address := crypto.PubkeyToAddress(n.Keys[name].PublicKey)
@@ -161,6 +177,9 @@ func (n *LendingNetwork) loadOrDeployLend(ctx context.Context, custodianKey *btc
 	}
 	parameters.Risk.MaxPriceAge = math.MaxUint32 // A devnet has no price feed.
 	if deployment, err = lend.Deploy(ctx, n.Validators[0].Client, n.Keys[layout.OperatorAccount], parameters); err != nil {
+		return deployment, err
+	}
+	if err := n.prepareForBorrowers(ctx, deployment); err != nil {
 		return deployment, err
 	}
 	return deployment, deployment.Save(n.Directory.LendPath())

@@ -20,7 +20,8 @@ const formatCoins = (value: Argument) => `${formatUnits(BigInt(value), coinDecim
 
 const explanations: Record<string, ((...values: Argument[]) => string) | undefined> = {
   AlreadyCredited: (_, account) => `The deposit was already credited to ${account}.`,
-  CollateralTooSmallForGrant: (collateral, minimum) => `Starter gas needs ${formatCoins(minimum)} of collateral, and the account would have ${formatCoins(collateral)}.`,
+  CollateralTooSmallForGrant: (collateral, minimum) =>
+    `Starter gas needs ${formatCoins(minimum)} of collateral, and the account would have ${formatCoins(collateral)}.`,
   DebtCeilingExceeded: (_, ceiling) => `All loans together would exceed the debt ceiling of ${formatTokens(ceiling)}.`,
   DebtLimitExceeded: (debt, limit) =>
     `A debt of ${formatTokens(debt)} would exceed the limit of ${formatTokens(limit)} that the collateral allows.`,

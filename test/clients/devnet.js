@@ -10,18 +10,26 @@ import { promisify } from "node:util";
 
 const executable = fileURLToPath(new URL("../../bin/pinchain", import.meta.url));
 
-/** Starts bin/pinchain's devnet on free ports, in the subdirectory "devnet" of a new temporary `workingDirectory`. */
-export async function startDevnet() {
+/**
+ * Starts bin/pinchain's devnet on free ports, in the subdirectory "devnet" of a new temporary `workingDirectory`.
+ * @param {string[]} flags
+ */
+export async function startDevnet(...flags) {
   const workingDirectory = await mkdtemp(join(tmpdir(), "pinchain-"));
-  const child = spawn(executable, ["devnet", "--rpc", ""], { cwd: workingDirectory, stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(executable, ["devnet", "--rpc", "", ...flags], {
+    cwd: workingDirectory,
+    stdio: ["ignore", "pipe", "inherit"],
+  });
   const exited = once(child, "exit");
   process.on("exit", () => child.kill());
   /** @type {number[]} */
   const validatorPids = [];
+  let portalUrl = "";
   let isReady = false;
   for await (const line of createInterface(child.stdout)) {
     const match = /^validator-\d+ +\S+ +(\d+)$/.exec(line);
     if (match) validatorPids.push(Number(match[1]));
+    portalUrl ||= /^Portal +(\S+)$/.exec(line)?.[1] ?? "";
     isReady = line.startsWith("The devnet is ready");
     if (isReady) break;
   }
@@ -32,6 +40,7 @@ export async function startDevnet() {
   return {
     workingDirectory,
     urls: endpoints.rpc_urls,
+    portalUrl,
     validatorPids,
     /** @param {string[]} args */
     runCommand: async (...args) => (await promisify(execFile)(executable, args, { cwd: workingDirectory })).stdout.trim(),

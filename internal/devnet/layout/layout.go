@@ -41,6 +41,12 @@ func (d Directory) AccountKeyPath(name string) string { return d.joinPath("accou
 // CustodianKeyPath returns the path of the hex private key of the custodian. Without signers, it controls Dolmen Lend's deposits.
 func (d Directory) CustodianKeyPath() string { return d.joinPath("custodian.key") }
 
+// SponsorKeyPath returns the path of the hex private key with which the portal pays for first claims.
+func (d Directory) SponsorKeyPath() string { return d.joinPath("sponsor.key") }
+
+// PortalLogPath returns the path of the portal's log.
+func (d Directory) PortalLogPath() string { return d.joinPath("portal.log") }
+
 // CustodianDirectory returns the directory of the custodian's state and log.
 func (d Directory) CustodianDirectory() string { return d.joinPath("custodian") }
 
@@ -75,7 +81,7 @@ func (d Directory) ReadSignerURLs() ([]string, error) {
 	return strings.Fields(string(content)), err
 }
 
-// RegisteredAccountsPath returns the path of the list of accounts whose deposits the custodian claims.
+// RegisteredAccountsPath returns the path of the list of the funded accounts, for commands that do not ask the contract.
 func (d Directory) RegisteredAccountsPath() string { return d.joinPath("registered-accounts.txt") }
 
 // HistoryDirectory returns the directory of the simulator's seeded history.

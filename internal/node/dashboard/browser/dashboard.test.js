@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { startDevnet } from "../../../../test/clients/devnet.js";
-import { launchBrowser, saveScreenshot, visitDashboard, waitForElement } from "./harness.js";
+import { launchBrowser, saveScreenshot, visitPage, waitForElement } from "./harness.js";
 
 /** @import {BrowserContextOptions, Page} from "playwright-core" */
 /** @import {Overview} from "../assets/types.js" */
@@ -313,7 +313,7 @@ async function checkLeaderChange(page, devnet) {
   const { leader = assert.fail("no leader") } = (await fetchOverview(page)).status;
   const browser = page.context().browser() ?? assert.fail("no browser");
   process.kill(devnet.validatorPids[leader], "SIGSTOP");
-  await visitDashboard(browser, devnet.urls[(leader + 1) % devnet.urls.length], async (otherPage) => {
+  await visitPage(browser, devnet.urls[(leader + 1) % devnet.urls.length], async (otherPage) => {
     await waitForElement(
       otherPage,
       "#leader",
@@ -342,7 +342,7 @@ test("the dashboard of a devnet", async (context) => {
   await devnet.runCommand("sim", "set", "--paused", "--fork-rate", "0");
   /** @type {(name: string, check: PageTest, options?: BrowserContextOptions) => Promise<void>} */
   const runSubtest = (name, check, options) =>
-    context.test(name, () => visitDashboard(browser, devnet.urls[0], (page) => check(page, devnet), options));
+    context.test(name, () => visitPage(browser, devnet.urls[0], (page) => check(page, devnet), options));
 
   await runSubtest("shows the tip, the pin, anchors and heights", checkHealthyNetwork);
   await runSubtest("looks up transactions, outputs and loans, and updates an open result", checkLookups);

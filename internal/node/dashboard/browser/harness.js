@@ -18,10 +18,10 @@ export function launchBrowser() {
 }
 
 /**
- * Runs `usePage` on the dashboard at `url`, and fails on a script error, a policy violation or a request to another origin.
+ * Runs `usePage` on the page at `url`, and fails on a script error, a policy violation or a request to another origin.
  * @type {(browser: Browser, url: string, usePage: (page: Page) => Promise<void>, options?: BrowserContextOptions) => Promise<void>}
  */
-export async function visitDashboard(browser, url, usePage, options = {}) {
+export async function visitPage(browser, url, usePage, options = {}) {
   const page = await browser.newPage({ viewport: { width: 1280, height: 720 }, ...options });
   page.setDefaultTimeout(waitTimeoutMs);
   /** @type {string[]} */

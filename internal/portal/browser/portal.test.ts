@@ -1,0 +1,153 @@
+// One borrower's way through the portal, in Chromium on a devnet with a custodian. The test mines every external block.
+
+import assert from "node:assert/strict";
+import { after, it } from "node:test";
+import { pinActions } from "@pinchain/sdk";
+import type { Page } from "playwright-core";
+import { createPublicClient, http } from "viem";
+
+import { startDevnet } from "../../../test/clients/devnet.js";
+import { launchBrowser, saveScreenshot, visitPage, waitForElement } from "../../node/dashboard/browser/harness.js";
+import { TestWallet } from "./wallet.js";
+
+const payoutAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+const markup = '<img src="x" id="injected">';
+const pinLag = 3;
+
+const devnet = await startDevnet("--custodian", "--validators", "1");
+after(devnet.stop);
+const browser = await launchBrowser();
+after(() => browser.close());
+const node = createPublicClient({ transport: http(devnet.urls[0], { timeout: 0, retryCount: 8 }) }).extend(pinActions);
+await devnet.runCommand("sim", "set", "--paused", "--fork-rate", "0", "--transactions-per-block", "0");
+await devnet.runCommand("lend", "configure", "--max-pin-age", "1h");
+
+const mineBlocks = (count: number) => devnet.runCommand("sim", "mine", String(count));
+const clickButton = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).first().click();
+const waitForFigure = (page: Page, name: string, text: string) =>
+  waitForElement(page, `[data-figure="${name}"] .value`, new RegExp(`^${text}`));
+const selectDeposit = (outpoint: string) => `[data-outpoint="${outpoint}"]`;
+
+/** Clicks `buttonName`, and requires that the operation ends with the `expected` text. */
+async function requireOutcome(page: Page, buttonName: string, expected: RegExp) {
+  await clickButton(page, buttonName);
+  await waitForElement(page, "#outcome button");
+  assert.match(await page.innerText("#outcome"), expected);
+  await clickButton(page, "Close");
+}
+
+async function submitAmount(page: Page, mode: string, amount: string, expected: RegExp) {
+  await clickButton(page, mode);
+  await page.getByLabel("Amount in DUSD").fill(amount);
+  await requireOutcome(page, `${mode} DUSD`, expected);
+}
+
+async function submitWithdrawal(page: Page, address: string, value: string, expected: RegExp) {
+  await page.getByLabel("Payout address").fill(address);
+  await requireOutcome(page, `Withdraw ${value} BTC`, expected);
+}
+
+/** Anchors and payments reach the mempool between blocks, so each block waits for the page to show the previous one. */
+async function mineUntil(page: Page, selector: string, text: string) {
+  while (!(await page.locator(selector, { hasText: text }).count())) {
+    const { pin } = await node.getPinStatus();
+    await mineBlocks(1);
+    await page.locator("footer", { hasNotText: new RegExp(`external block ${pin.height}(?!\\d)`) }).waitFor();
+  }
+}
+
+async function requireNoHorizontalScroll(page: Page) {
+  await page.setViewportSize({ width: 320, height: 700 });
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 320);
+}
+
+async function connectWallet(page: Page, wallet: TestWallet) {
+  await clickButton(page, "Connect wallet");
+  await waitForElement(page, ".notice", "This browser has no Ethereum wallet");
+  await wallet.injectInto(page);
+  await saveScreenshot(page, "welcome");
+  wallet.nextError = { code: 4001, message: "rejected" };
+  await clickButton(page, "Connect wallet");
+  await waitForElement(page, ".notice", "You declined the request");
+  await clickButton(page, "Connect wallet");
+  const address = await page.innerText("#deposit-address");
+  assert.equal(address, await devnet.runCommand("lend", "address", wallet.account.address));
+  return address;
+}
+
+it("takes a new account without gas from its deposit through a deep reorg to its withdrawal", { timeout: 600_000 }, () =>
+  visitPage(browser, devnet.portalUrl, async (page) => {
+    const wallet = new TestWallet();
+    const address = await connectWallet(page, wallet);
+    assert.equal(await node.getBalance(wallet.account), 0n);
+
+    // The first deposit brings the registration and gas, without a transaction of the wallet.
+    const first = await devnet.runCommand("sim", "pay", address, "1");
+    await mineBlocks(pinLag + 2);
+    await waitForElement(page, selectDeposit(first), "2 of 6 confirmations");
+    await mineBlocks(4);
+    await requireOutcome(page, "Claim", /Claim complete[^]*verified the receipt/);
+    await waitForFigure(page, "Collateral", "1 BTC");
+    await waitForElement(page, "#balances", "0.01 GAS");
+    assert.equal(wallet.sentCount, 0);
+    assert.match(await devnet.runCommand("lend", "accounts"), new RegExp(wallet.account.address));
+
+    // The custodian claims the next one.
+    const second = await devnet.runCommand("sim", "pay", address, "0.5");
+    await mineBlocks(pinLag + 6);
+    await waitForFigure(page, "Collateral", "1.5 BTC");
+
+    await submitAmount(page, "Borrow", "1,000", /Enter an amount with digits/);
+    await submitAmount(page, "Borrow", "52501", /52501 DUSD would exceed the limit of 52500 DUSD/);
+    wallet.nextError = { code: -32603, message: markup };
+    await submitAmount(page, "Borrow", "100", new RegExp(markup));
+    assert.equal(wallet.sentCount, 0);
+    await submitAmount(page, "Borrow", " 45000 ", /Loan complete/);
+    await waitForFigure(page, "Debt", "45,000.0");
+    await waitForFigure(page, "Health", "1.33");
+    await waitForFigure(page, "Liquidation price", "37,500.0");
+    await waitForElement(page, "#position .badge", "Healthy");
+
+    // A reorg removes the credited second deposit, and an unconfirmed third one.
+    const third = await devnet.runCommand("sim", "pay", address, "0.25");
+    await mineBlocks(pinLag + 3);
+    await waitForElement(page, selectDeposit(third), "3 of 6 confirmations");
+    await saveScreenshot(page, "portal");
+    await devnet.runCommand("sim", "reorg", String(2 * pinLag + 9), "--drop");
+    await waitForElement(page, ".notice", "Deep reorg on the external chain");
+    await waitForElement(page, ".notice", "0.5 BTC no longer counts as collateral");
+    await waitForElement(page, ".notice", "Your position can be liquidated");
+    await waitForFigure(page, "Collateral", "1 BTC");
+    await waitForFigure(page, "Health", "0.88");
+    await waitForFigure(page, "Liquidation price", "56,250.0");
+    for (const outpoint of [second, third]) await waitForElement(page, `${selectDeposit(outpoint)} .badge`, "Removed");
+    await waitForElement(page, `${selectDeposit(first)} .badge`, "Collateral");
+
+    // The rest runs at the width of a small phone.
+    await clickButton(page, "Withdraw");
+    await submitWithdrawal(page, markup, "1", new RegExp(`invalid regtest address "${markup}"`));
+    await submitWithdrawal(page, "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4", "1", /does not belong to the external network/);
+    await submitWithdrawal(page, payoutAddress, "1", /would exceed the limit of 0 DUSD/);
+    await requireNoHorizontalScroll(page);
+    await saveScreenshot(page, "phone-reorg");
+    await submitAmount(page, "Repay", "50000", /takes 45000\.\d+ DUSD, and the account holds 45000 DUSD/);
+    await devnet.runCommand("lend", "mint", "10", wallet.account.address);
+    await waitForElement(page, "#balances", "45,010.00 DUSD");
+    await clickButton(page, "Max");
+    await requireOutcome(page, "Repay DUSD", /Repayment complete/);
+    await waitForElement(page, "#position .badge", "No loan");
+
+    await submitWithdrawal(page, payoutAddress, "1", /Withdrawal order complete/);
+    await waitForElement(page, selectDeposit(first), `Payout pendingTo ${payoutAddress}`);
+    await mineUntil(page, selectDeposit(first), "Paid out");
+    assert.equal((await node.getScriptBalance({ script: payoutAddress })).outputCount, 1);
+    await page.reload();
+    await waitForElement(page, selectDeposit(first), "Paid out");
+    await waitForFigure(page, "Collateral", "0 BTC");
+    await requireNoHorizontalScroll(page);
+
+    await wallet.switchToNewAccount(page);
+    await waitForElement(page, "main", "No deposit yet");
+    assert.notEqual(await page.innerText("#deposit-address"), address);
+  }),
+);

@@ -1,0 +1,73 @@
+import type { Page } from "playwright-core";
+import { createWalletClient, type Hex, http, numberToHex } from "viem";
+import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+
+interface Request {
+  method: string;
+  params: Record<string, unknown>[];
+}
+
+/** It runs in the page. A function would not survive the transpiler, which adds calls of its own helpers. */
+const providerScript = `window.ethereum = {
+  listeners: {},
+  on(name, listener) { this.listeners[name] = listener; },
+  async request(request) {
+    const reply = await window.requestFromWallet(request);
+    if (reply.error) throw Object.assign(new Error(reply.error.message), reply.error);
+    return reply.result;
+  },
+};`;
+
+/** An EIP-1193 wallet with a new key. Like a real one, it starts on another chain, and must be told the network's URL. */
+export class TestWallet {
+  account = privateKeyToAccount(generatePrivateKey());
+  /** If set, the next request to connect or to send fails with it. */
+  nextError?: { code: number; message: string };
+  sentCount = 0;
+  private isConnected = false;
+  private chainId = numberToHex(1);
+  private readonly urlByChainId = new Map<Hex, string>();
+
+  async injectInto(page: Page): Promise<void> {
+    await page.exposeFunction("requestFromWallet", (request: Request) => this.answerRequest(request));
+    await page.addInitScript(providerScript);
+    await page.reload();
+  }
+
+  async switchToNewAccount(page: Page): Promise<void> {
+    this.account = privateKeyToAccount(generatePrivateKey());
+    await page.evaluate(`window.ethereum.listeners.accountsChanged(["${this.account.address}"])`);
+  }
+
+  private async answerRequest({ method, params }: Request): Promise<{ result?: unknown; error?: object }> {
+    if (this.nextError && ["eth_requestAccounts", "eth_sendTransaction"].includes(method)) {
+      const error = this.nextError;
+      this.nextError = undefined;
+      return { error };
+    }
+    this.isConnected ||= method === "eth_requestAccounts";
+    switch (method) {
+      case "eth_requestAccounts":
+      case "eth_accounts":
+        return { result: this.isConnected ? [this.account.address.toLowerCase()] : [] };
+      case "eth_chainId":
+        return { result: this.chainId };
+      case "wallet_addEthereumChain":
+        this.urlByChainId.set(params[0].chainId as Hex, (params[0].rpcUrls as string[])[0]);
+        return { result: null };
+      case "wallet_switchEthereumChain":
+        if (!this.urlByChainId.has(params[0].chainId as Hex)) return { error: { code: 4902, message: "unknown chain" } };
+        this.chainId = params[0].chainId as Hex;
+        return { result: null };
+      case "eth_sendTransaction": {
+        const { to, data, gas } = params[0] as Record<string, Hex>;
+        const transport = http(this.urlByChainId.get(this.chainId), { timeout: 0, retryCount: 8 });
+        const client = createWalletClient({ account: this.account, transport });
+        this.sentCount++;
+        return { result: await client.sendTransaction({ chain: null, to, data, gas: BigInt(gas) }) };
+      }
+      default:
+        return { error: { code: 4200, message: `${method} is not supported` } };
+    }
+  }
+}
