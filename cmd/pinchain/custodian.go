@@ -42,7 +42,7 @@ func newCustodianCommand() *cobra.Command {
 	flags.StringSliceVar(&f.config.SignerURLs, "signer-url", nil, "URL of a \"pinchain signer\"; repeatable (default: the devnet's, or none with --deployment)")
 	flags.StringArrayVar(&f.signerFlags, "signer", nil, "KEY_VERSION=COMMAND: a shell command that signs the base64 PSBT on its standard input with the single key of that version; repeatable")
 	flags.StringVar(&f.metricsAddress, "metrics-address", "127.0.0.1:0", "host:port that serves /healthz and /metrics; port 0 selects a free one, which is logged")
-	flags.StringVar(&f.config.AccountsPath, "accounts", "", "file of the accounts whose deposits are claimed, one on each line (default: the devnet's, or none with --deployment)")
+	flags.StringVar(&f.config.AccountsPath, "accounts", "", "file of accounts whose deposits are claimed, beside those registered in the contract; one on each line (default: the devnet's, or none with --deployment)")
 	flags.StringArrayVar(&f.acknowledgedThefts, "acknowledge-theft", nil, "TXID:VOUT of a stolen deposit that /healthz and the metrics no longer report; repeatable")
 	flags.Int64Var(&f.config.Fees.MinFeeRate, "min-fee-rate", f.config.Fees.MinFeeRate, "lowest fee rate of a payment with a child, in satoshis per virtual byte")
 	flags.Int64Var(&f.config.Fees.MaxFee, "max-fee", f.config.Fees.MaxFee, "highest fee of a child, in satoshis")

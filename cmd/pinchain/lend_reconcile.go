@@ -19,6 +19,11 @@ func (s *lendSession) newReconcileVerb() *cobra.Command {
 		if config.Accounts, err = s.loadKnownAccounts(); err != nil {
 			return err
 		}
+		registered, err := s.reader.ListAllRegisteredAccounts(ctx)
+		if err != nil {
+			return err
+		}
+		config.Accounts = append(config.Accounts, registered...)
 		if config.Network, config.Chain, err = s.syncChainReader(ctx, "reconcile"); err != nil {
 			return err
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -58,6 +59,7 @@ type Node interface {
 	lend.Node
 	verify.HeaderSource
 	BalanceAt(ctx context.Context, account common.Address, number *big.Int) (*big.Int, error)
+	ListOutputs(ctx context.Context, script string, cursor *common.Hash, count uint64, block pinapi.BlockID) (pinapi.OutputPage, error)
 	Close()
 }
 
@@ -74,7 +76,7 @@ type Config struct {
 	Dial func(ctx context.Context, url string) (Node, error)
 	// AllNodes is the group of RPCURLs, which checks the nonce and the base fee that one of them quotes.
 	AllNodes lend.Node
-	// AccountsPath is the file of registered accounts. Empty registers none.
+	// AccountsPath is a file of accounts that count as registered, beside those in the contract. It may be empty.
 	AccountsPath string
 	// AcknowledgedThefts lists the stolen outputs that are no longer reported as a problem.
 	AcknowledgedThefts []wire.OutPoint
@@ -102,8 +104,6 @@ type custodian struct {
 	openPayouts map[bitcoin.OutputID]*payout
 	// watchedOutputs holds the outputs of this round's open payouts, announced or not.
 	watchedOutputs map[bitcoin.OutputID]bool
-	// failedBackfillTip is the scanned tip at which no peer delivered the next block of the backfill.
-	failedBackfillTip *headertree.Node
 	// timeSlice is roundTimeSlice, except in tests that count the effects of whole rounds.
 	timeSlice time.Duration
 	// rebroadcastTip is the scanned tip of the last rebroadcast.
@@ -289,7 +289,6 @@ func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	c.state.FeeWallet.DisconnectBlocks(forkHeight)
 	c.state.truncateRescans(forkHeight)
 	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
-	c.state.BackfillHeight = min(c.state.BackfillHeight, forkHeight)
 	maps.DeleteFunc(c.state.Spends, func(_ bitcoin.OutputID, s *spend) bool { return s.Height > forkHeight })
 	for outpoint, output := range c.state.DepositOutputs {
 		if output.Height > forkHeight {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -25,18 +24,6 @@ const (
 	claimBatchLength = 32
 )
 
-// owner identifies a deposit address.
-type owner struct {
-	Account    common.Address
-	KeyVersion uint8
-}
-
-// registry is the parsed file of registered accounts.
-type registry struct {
-	file          os.FileInfo
-	ownerByScript map[string]owner
-}
-
 // deposit is an output that pays the deposit address of a registered account.
 type deposit struct {
 	Outpoint wire.OutPoint
@@ -51,41 +38,6 @@ type deposit struct {
 
 // depositOutput holds the external heights of an output and of its spend, which is 0 while it is unspent.
 type depositOutput struct{ Height, SpentHeight bitcoin.Height }
-
-// reloadAccounts reads AccountsPath if the file has changed. On failure the previous accounts stay.
-func (c *custodian) reloadAccounts() error {
-	if c.AccountsPath == "" {
-		return nil
-	}
-	file, err := os.Stat(c.AccountsPath)
-	if last := c.registry.file; err != nil || (last != nil && file.ModTime().Equal(last.ModTime()) && file.Size() == last.Size()) {
-		return err
-	}
-	accounts, err := lend.LoadAccounts(c.AccountsPath)
-	if err != nil {
-		return err
-	}
-	for _, progress := range c.progressByURL {
-		progress.book.AddAccounts(accounts...)
-	}
-	ownerByScript := make(map[string]owner)
-	for _, account := range accounts {
-		for _, scheme := range c.schemes {
-			ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
-		}
-	}
-	c.registry = registry{file, ownerByScript}
-	// Recent deposits do not wait for the backfill.
-	if c.state.registerAccounts(accounts, c.Network.External.Pin().Height) {
-		c.state.scheduleRescan(c.state.Cursor.Height)
-	}
-	// A key's addresses are valid from the time at which the contract got it, which only a node could tell.
-	if len(c.schemes) > max(c.state.KeyCount, 1) {
-		c.state.scheduleRescan(c.Network.External.Pin().Height)
-	}
-	c.state.KeyCount = len(c.schemes)
-	return nil
-}
 
 // recordDeposits queues the claims of the outputs of transaction that pay the registered accounts which isSelected selects.
 func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx, isSelected func(common.Address) bool) {

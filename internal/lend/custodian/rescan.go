@@ -7,11 +7,10 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// rescanBlocks is the number of external blocks that are searched at once for a new account, and
-// the most that one round searches.
+// rescanBlocks is the number of external blocks that a rescan adds below its start, and the most that one round searches.
 const rescanBlocks = 144
 
-// rescanRange holds the scanned external blocks above Floor, up to Last, that may pay scripts or spend outputs which were unknown then.
+// rescanRange holds the scanned external blocks above Floor, up to Last, that may spend outputs which were unknown then.
 type rescanRange struct{ Floor, Last bitcoin.Height }
 
 // scheduleRescan adds the scanned blocks above height, and the rescanBlocks up to it.
@@ -31,10 +30,10 @@ func (s *state) truncateRescans(height bitcoin.Height) {
 	}
 }
 
-// rescanDeposits searches the highest scheduled blocks. Unlike a lower cursor, it leaves the anchors of
+// rescanPayments searches the highest scheduled blocks. Unlike a lower cursor, it leaves the anchors of
 // those blocks, whose verification may need history that is now pruned.
 // It returns the last failure, whose block stays scheduled.
-func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr error) {
+func (c *custodian) rescanPayments(ctx context.Context, s session) (lastErr error) {
 	var heights []bitcoin.Height
 	for _, r := range slices.Backward(c.state.Rescans) {
 		for height := r.Last; height > r.Floor && len(heights) < rescanBlocks; height-- {
@@ -51,7 +50,6 @@ func (c *custodian) rescanDeposits(ctx context.Context, s session) (lastErr erro
 		}
 		for _, transaction := range block.Transactions() {
 			c.recordPayments(height, transaction)
-			c.recordDeposits(height, transaction, selectAllAccounts)
 		}
 		c.state.completeRescan(height)
 	}

@@ -14,7 +14,10 @@ import (
 // a round that exceeds roundTimeSlice ends after its current step, and its node is then skipped for as long as the round took.
 const roundTimeSlice = 5 * time.Second
 
-const announcementTask = "announce payouts"
+const (
+	announcementTask = "announce payouts"
+	registrationTask = "list registered accounts"
+)
 
 // turn is a node's position in that schedule.
 type turn struct {
@@ -78,6 +81,10 @@ func (c *custodian) runTasks(ctx context.Context, s session) {
 	if !r.runTask(ctx, "list payouts", taskTimeout, r.listPayouts) && len(r.session.newPayouts) == 0 {
 		return
 	}
+	// So are the accounts at the first scan, which then needs no search for their deposits.
+	if r.state.Cursor.Height <= r.Network.External.Pin().Height {
+		r.runTask(ctx, registrationTask, taskTimeout, r.listRegistrations)
+	}
 	scanStartTime := time.Now()
 	r.session.tip = c.scanChain(ctx)
 	startTime = startTime.Add(time.Since(scanStartTime)) // The scan does not use the node.
@@ -114,9 +121,11 @@ func (r *round) listSteps(ctx context.Context) []func() {
 			r.countPayouts(r.session)
 		}),
 		requireScan(newStep("record outcomes", r.recordOutcomes)),
-		requireScan(newStep("rescan for deposits", r.rescanDeposits)),
-		// Pruned peers serve every other task, so a failed backfill does not make the custodian unhealthy.
-		requireScan(func() { r.reportFailure(ctx, "search old blocks for new accounts", r.backfillDeposits(ctx, r.session)) }),
+		requireScan(newStep("rescan for payments", r.rescanPayments)),
+		requireScan(func() {
+			r.runTask(ctx, registrationTask, taskTimeout, r.listRegistrations)
+			r.runTask(ctx, "search for earlier deposits", taskTimeout, r.searchDeposits)
+		}),
 		newStep("record block hashes", func(ctx context.Context, s session) error { return r.tracker.RecordBlockHashes(ctx, s.url, s.node) }),
 		newStep("read the contract", r.readContractStatus),
 		newStep("list positions", r.sweepPositions),

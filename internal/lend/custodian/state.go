@@ -17,9 +17,11 @@ const stateFormatVersion = 3
 type state struct {
 	GenesisHash common.Hash
 	Contract    common.Address
-	// BackfillStages holds the registered accounts. BackfillHeight is the last block that the current pass has searched.
-	BackfillStages map[common.Address]backfillStage
-	BackfillHeight bitcoin.Height
+	// RegisteredAccounts is a verified prefix of the contract's list.
+	RegisteredAccounts []common.Address
+	// IsWatched holds the accounts whose deposits the scan records, and Searches those whose earlier deposits may be unknown.
+	IsWatched map[common.Address]bool
+	Searches  map[common.Address]*search
 	// KeyCount is the number of key versions with which the last blocks were scanned, or 0 if that is unknown.
 	KeyCount int
 	// Rescans is ascending, and its ranges are disjoint and not empty.
@@ -45,6 +47,7 @@ type state struct {
 func newState() *state {
 	return &state{
 		DepositOutputs: make(map[wire.OutPoint]depositOutput), Spends: make(map[bitcoin.OutputID]*spend),
+		Searches:       make(map[common.Address]*search),
 		PaymentHeights: make(map[bitcoin.OutputID]bitcoin.Height), RecordedOutcomes: make(map[bitcoin.OutputID]bool),
 	}
 }

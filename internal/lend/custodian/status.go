@@ -121,7 +121,7 @@ func (s *status) recordOutcome(task string, round int, err error) {
 func (c *custodian) publishStatus() {
 	published := c.status
 	published.failures, published.thefts, published.publishTime = maps.Clone(published.failures), c.listThefts(), time.Now()
-	published.backfillAccountCount = len(c.state.BackfillStages) - c.state.countAccounts(backfillDone)
+	published.backfillAccountCount = len(c.state.Searches)
 	published.walletValue, published.dailyFees = c.sumWalletCoins(), c.feeLedger.SumCharges(time.Now())
 	// A task has failed at every node only after a round with each.
 	maps.DeleteFunc(published.failures, func(_ string, failure taskFailure) bool { return c.roundCount-failure.startRound+1 < len(c.RPCURLs) })

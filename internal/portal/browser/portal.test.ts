@@ -1,4 +1,4 @@
-// One borrower's way through the portal, in Chromium on a devnet with a custodian. The test mines every external block.
+// One borrower uses the portal, in Chromium on a devnet with a custodian. The test mines every external block.
 
 import assert from "node:assert/strict";
 import { after, it } from "node:test";
@@ -47,12 +47,13 @@ async function submitWithdrawal(page: Page, address: string, value: string, expe
   await requireOutcome(page, `Withdraw ${value} BTC`, expected);
 }
 
-/** Anchors and payments reach the mempool between blocks, so each block waits for the page to show the previous one. */
+/** Anchors and payments need time to reach the mempool, so each step waits until the page shows the previous one. */
 async function mineUntil(page: Page, selector: string, text: string) {
+  let { height } = (await node.getPinStatus()).pin;
   while (!(await page.locator(selector, { hasText: text }).count())) {
-    const { pin } = await node.getPinStatus();
-    await mineBlocks(1);
-    await page.locator("footer", { hasNotText: new RegExp(`external block ${pin.height}(?!\\d)`) }).waitFor();
+    await mineBlocks(3);
+    height += 3;
+    await waitForElement(page, "footer", `external block ${height}`);
   }
 }
 

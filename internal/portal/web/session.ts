@@ -28,7 +28,7 @@ export async function openSession() {
     nativeCurrency: { name: "Pinchain gas", symbol: "GAS", decimals: 18 },
     rpcUrls: { default: { http: [new URL("rpc", location.href).href] } },
   });
-  const transport = http(undefined, { batch: true, timeout: requestTimeoutMs, retryCount: 1 });
+  const transport = http(undefined, { batch: true, timeout: requestTimeoutMs });
   const client = createPublicClient({ chain, transport, ccipRead: false })
     .extend(pinActions)
     .extend(receiptActions(verifier))

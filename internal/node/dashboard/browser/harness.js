@@ -28,7 +28,7 @@ export async function visitPage(browser, url, usePage, options = {}) {
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
   page.on("console", (message) => {
-    if (message.type() === "error" && !message.location().url.includes("/api/")) problems.push(message.text());
+    if (message.type() === "error" && !/\/(api\/|rpc$)/.test(message.location().url)) problems.push(message.text());
   });
   page.on("request", (request) => {
     if (new URL(request.url()).origin !== url) problems.push(`request to ${request.url()}`);
