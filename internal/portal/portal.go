@@ -85,7 +85,7 @@ func NewHandler(config Config) (http.Handler, error) {
 // Serve runs handler at listener until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(netutil.LimitListener(listener, process.GetConnectionLimit())); ctx.Err() == nil {
 		return err
 	}
