@@ -76,7 +76,7 @@ func (c *Client) ConfigureGasGrants(ctx context.Context, terms contracts.GasGran
 	if err := c.CheckVersion4(ctx); err != nil {
 		return nil, err
 	}
-	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackConfigureGasGrants(terms), Value: addedWei})
+	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackUpdateGasGrantTerms(terms), Value: addedWei})
 }
 
 // WithdrawGasBudget returns wei of the budget of the gas grants to the caller.

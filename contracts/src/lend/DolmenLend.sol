@@ -127,8 +127,9 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     }
 
     /// @notice See `LendRegistration`. It is declared here because the fallback function accepts no value.
-    function configureGasGrants(GasGrantTerms calldata terms) external payable {
-        _delegateToNextModule(abi.encodeCall(LendRegistration.configureGasGrants, (terms)));
+    /// @dev Its selector is above those of the frequent functions, so their dispatch does not compare it.
+    function updateGasGrantTerms(GasGrantTerms calldata terms) external payable {
+        _delegateToNextModule(abi.encodeCall(LendRegistration.updateGasGrantTerms, (terms)));
     }
 
     /// @notice Up to `maxCount` accounts from `startIndex` on, in the order of their first credit, with their positions.

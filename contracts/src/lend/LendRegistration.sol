@@ -58,7 +58,7 @@ abstract contract LendRegistration is LendRecords {
     }
 
     /// @notice Replaces the terms, and adds the value of the call to the budget, which is the contract's native balance.
-    function configureGasGrants(GasGrantTerms calldata terms) external payable onlyHolder(keccak256("TREASURER_ROLE")) {
+    function updateGasGrantTerms(GasGrantTerms calldata terms) external payable onlyHolder(keccak256("TREASURER_ROLE")) {
         require(terms.minCollateralValue != 0, InvalidParameter("minCollateralValue"));
         _gasGrantTerms = terms;
         emit GasGrantsConfigured(terms.grantWei, terms.minCollateralValue, terms.maxDailyCount, msg.value);
