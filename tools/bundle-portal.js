@@ -24,6 +24,7 @@ function formatNotice(directory) {
 const { outputFiles, metafile } = await build({
   entryPoints: ["internal/portal/web/main.tsx"],
   bundle: true,
+  preserveSymlinks: true, // The script names some modules by their paths, which must not depend on where node_modules is.
   format: "esm",
   target: "es2022",
   minifySyntax: true,
