@@ -84,6 +84,9 @@ type NodeStatus struct {
 	ObserverHeaderHeight uint32        `json:"observerHeaderHeight"`
 	ValidatorPeerCount   int           `json:"validatorPeerCount"`
 	ExternalPeerCount    int           `json:"externalPeerCount"`
+	// ScriptIndexHeight is the height of the pin that the script index has reached, or 0 while the node builds it.
+	// It is absent if the program has no script index.
+	ScriptIndexHeight *uint32 `json:"scriptIndexHeight,omitempty"`
 	// Term numbers the terms of the leaders. Leader and NextLeader are the validator indexes of the current
 	// leader and its successor. Each is absent on a follower, and before consensus has started.
 	Term       uint64 `json:"term,omitempty"`

@@ -39,6 +39,7 @@ type history struct {
 	SimulatorStatuses []*record.SimulatorStatus
 	Submissions       []*record.Submission
 	Reads             []*record.Read
+	ScriptReads       []*record.ScriptRead
 	Faults            []*record.Fault
 	Epochs            []*record.Epoch
 	Probes            []*record.Probe
@@ -147,6 +148,7 @@ func (n *network) checkHistory(t testing.TB, h *history) (*check.Result, map[str
 	writeEntries(monitor, h.Faults...)
 	writeEntries(monitor, h.Epochs...)
 	writeEntries(monitor, h.Probes...)
+	writeEntries(monitor, h.ScriptReads...)
 	writeEntries(monitor, h.ReceiptProofs...)
 	writeEntries(monitor, h.InjectedSpends...)
 	writeEntries(monitor, h.Blocks...)

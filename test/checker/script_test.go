@@ -64,6 +64,7 @@ func runScript(t *testing.T) *script {
 	s.addSuperfinalHeights()
 	s.addSplit()
 	s.addRead(payment)
+	s.addScriptRead(payment)
 	return s
 }
 
@@ -96,6 +97,19 @@ func (s *script) addRead(payment *wire.MsgTx) {
 			OutputID: common.Hash(bitcoin.NewOutputID(bitcointest.GetOutpoint(payment, 0))), Status: pinapi.StatusUnspent, Value: depositValue,
 			ScriptHash: sha256.Sum256(payment.TxOut[0].PkScript), Height: pin.Height - lend.MinConfirmations + 1, Confirmations: lend.MinConfirmations,
 		}, {Status: pinapi.StatusAbsent}},
+	}}
+}
+
+// addScriptRead follows addRead.
+func (s *script) addScriptRead(payment *wire.MsgTx) {
+	read, spent := s.history.Reads[0], payment.TxIn[0].PreviousOutPoint
+	deposit := pinapi.ListedOutput{Outpoint: read.Outpoints[0], Output: read.Outputs[0]}
+	s.history.ScriptReads = []*record.ScriptRead{{
+		Validator: 2, RequestedAt: read.ScheduledAt, AnsweredAt: read.AnsweredAt, LocalHeight: read.LocalHeight, PinHash: read.PinHash,
+		ScriptHash: deposit.ScriptHash, MinConfirmations: lend.MinConfirmations, Value: depositValue, OutputCount: 1,
+		PageLength: 1, Outputs: []pinapi.ListedOutput{deposit},
+		Outpoint: pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(spent.Hash), Vout: spent.Index}, Status: pinapi.StatusRecentlySpent,
+		Spender: pinapi.Spender{Txid: deposit.Txid, Height: deposit.Height, Confirmations: deposit.Confirmations},
 	}}
 }
 

@@ -299,6 +299,29 @@ func TestPinFreshness(t *testing.T) {
 	})
 }
 
+func TestScriptAnswers(t *testing.T) {
+	s := runScript(t)
+	requireViolation := func(name, message string, corrupt func(*record.ScriptRead, *history)) {
+		s.requireViolation(t, name, check.ScriptAnswers, message, func(h *history) { corrupt(h.ScriptReads[0], h) })
+	}
+	requireViolation("wrong value", "the value and count", func(read *record.ScriptRead, _ *history) { read.Value++ })
+	requireViolation("too few confirmations", "the value and count", func(read *record.ScriptRead, _ *history) { read.MinConfirmations++ })
+	requireViolation("omitted output", "a page of", func(read *record.ScriptRead, _ *history) { read.Outputs = nil })
+	requireViolation("output below the cursor", "a page of", func(read *record.ScriptRead, _ *history) { read.Cursor = common.MaxHash })
+	requireViolation("cursor after the end", "the next cursor", func(read *record.ScriptRead, _ *history) { read.NextCursor[0]++ })
+	requireViolation("wrong input", "the spender", func(read *record.ScriptRead, _ *history) { read.Spender.InputIndex++ })
+	requireViolation("pin of another block", "does not contain", func(read *record.ScriptRead, _ *history) { read.LocalHeight = s.earlyClaim })
+	for _, message := range []string{"the value and count", "a page of", "the spender"} {
+		requireViolation("orphaned payment in "+message, message, func(read *record.ScriptRead, h *history) {
+			read.LocalHeight, read.PinHash = s.deepReorg, h.Blocks[s.deepReorg].Pin.Hash
+		})
+	}
+	s.requireTolerated(t, "declared liar", func(h *history) {
+		h.ScriptReads[0].Value++
+		h.addFault(record.EffectLying, s.claim, blockInterval, 2)
+	})
+}
+
 func TestQueryAnswers(t *testing.T) {
 	s := runScript(t)
 	forgeStatus := func(h *history) { h.Reads[0].Outputs[0].Status = pinapi.StatusRecentlySpent }

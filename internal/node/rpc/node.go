@@ -128,6 +128,7 @@ func (s *Server) readStatus(context.Context) (any, error) {
 		AnchorConflictCount:  conflictCount,
 		ObserverTip:          convertExternalBlock(observed.Tip.Height, observed.Tip.Hash),
 		ObserverHeaderHeight: uint32(observed.HeaderHeight),
+		ScriptIndexHeight:    new(uint32(observed.ScriptIndexHeight)),
 		ValidatorPeerCount:   len(config.Mesh.ListConnectedPeers()),
 		ExternalPeerCount:    observed.PeerCount,
 		Term:                 leadership.Term,

@@ -53,7 +53,7 @@ func (h *host) fundAnchorWallets(ctx context.Context) error {
 func (h *host) observeRun(ctx context.Context, runLoad func(context.Context) error) error {
 	observer, err := monitor.New(monitor.Config{
 		GenesisPath: h.dataset.Directory().GenesisPath(), URLs: h.listURLs("http"), GetSimulatorStatus: h.getSimulatorStatus, Writer: h.record,
-		FollowerCount: h.scenario.FollowerCount, HasCustodian: h.scenario.Custodian,
+		FollowerCount: h.scenario.FollowerCount, HasCustodian: h.scenario.Custodian, ExternalBlocks: h.simulator.Controller(),
 		ChecksReceiptProofs: slices.Contains(h.scenario.RequiredChecks, check.ReceiptProofs),
 	})
 	if err != nil {

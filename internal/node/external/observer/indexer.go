@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -43,9 +45,13 @@ func (x *indexer) run(ctx context.Context) error {
 		_, changed := x.events.Watch()
 		x.mutex.Lock()
 		batch, pinHash := x.scheduler.planIndexBatch(), x.scheduler.executedPinHash
+		hasExecutionStarted := x.scheduler.requestedPinHash != chainhash.Hash{}
 		x.mutex.Unlock()
 		if err := x.applyExecutedPin(x.Headers().Get(pinHash)); err != nil {
 			return err
+		}
+		if !hasExecutionStarted && x.executedPin != nil && x.executedPin.Height() > 0 && x.index.HasBlock(x.executedPin) {
+			x.prepareScriptQueries(x.executedPin)
 		}
 		if len(batch) == 0 {
 			select {

@@ -87,6 +87,8 @@ type Status struct {
 	// HeaderHeight is the height of the highest known header.
 	HeaderHeight bitcoin.Height
 	Tip          bitcoin.BlockRef
+	// ScriptIndexHeight is scriptindex.Index.GetHeight.
+	ScriptIndexHeight bitcoin.Height
 	// PeerChains has one element for each configured external peer.
 	PeerChains []PeerChain
 	// TipAge is the time since Tip last changed, or since Open.
@@ -238,7 +240,7 @@ func (o *Observer) GetStatus() Status {
 	tip := o.tip.Load()
 	return Status{
 		HeaderHeight: o.headers.getHeight(), Tip: tip.Ref(), PeerChains: o.listPeerChains(), TipAge: time.Since(o.tipChangeTime.Load()),
-		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(),
+		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(), ScriptIndexHeight: o.scripts.GetHeight(),
 	}
 }
 

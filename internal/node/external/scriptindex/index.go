@@ -114,6 +114,14 @@ func (x *Index) FollowPin(pin *headertree.Node) {
 	}
 }
 
+// GetHeight returns the height of the pin up to which the index has followed, or 0 while it is being built.
+func (x *Index) GetHeight() bitcoin.Height {
+	if head := x.head.Load(); head.isUsable() {
+		return min(head.getBlock().Height(), bitcoin.Height(x.spenders.followedHeight.Load()))
+	}
+	return 0
+}
+
 func (x *Index) publishHead(head *version) {
 	x.head.Store(head)
 	x.versions.Add(head.getBlock().Hash(), head)

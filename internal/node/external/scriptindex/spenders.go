@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,6 +41,8 @@ type spenderStore struct {
 	config    Config
 	directory *directory
 	tables    *lru.Cache[chainhash.Hash, *table]
+	// followedHeight is that of the last pin for whose spent window followPins has written the tables.
+	followedHeight atomic.Uint32
 	// writeMutex allows one write at a time.
 	writeMutex sync.Mutex
 }
@@ -82,6 +85,7 @@ func (s *spenderStore) followPins(ctx context.Context, target *watch.Value[*head
 			}
 		}
 		previous = pin
+		s.followedHeight.Store(uint32(pin.Height()))
 	}
 }
 

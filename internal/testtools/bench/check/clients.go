@@ -52,6 +52,12 @@ func (t *timeline) checkAnswers(ctx context.Context, path string, times receiptT
 			}
 			return ctx.Err()
 		}),
+		record.Visit(func(read *record.ScriptRead) error {
+			if !t.isLying(read.Validator, interval{read.RequestedAt, read.AnsweredAt}) {
+				t.checkScriptRead(read)
+			}
+			return ctx.Err()
+		}),
 		record.Visit(func(probe *record.Probe) error {
 			t.checkProbe(probe, times)
 			return ctx.Err()
@@ -99,11 +105,20 @@ func (c *checker) checkSubmission(submission *record.Submission) {
 	}
 }
 
+// selectPin sets the model to the pin from which validator answered, or reports a violation of checkName and returns false.
+func (c *checker) selectPin(checkName string, validator uint, localHeight uint64, pinHash common.Hash) bool {
+	block := c.getBlock(localHeight)
+	if block == nil || block.pin.Hash != pinHash {
+		c.addViolation(checkName, "validator %d answered from block %d with pin %s, which the finalized chain does not contain", validator, localHeight, pinHash)
+		return false
+	}
+	c.external.SetPin(block.pin)
+	return true
+}
+
 func (c *checker) checkRead(read *record.Read) {
 	c.addChecked(QueryAnswers, len(read.Outpoints)+len(read.Txids))
-	block := c.getBlock(read.LocalHeight)
-	if block == nil || block.pin.Hash != read.PinHash {
-		c.addViolation(QueryAnswers, "validator %d answered from block %d with pin %s, which the finalized chain does not contain", read.Validator, read.LocalHeight, read.PinHash)
+	if !c.selectPin(QueryAnswers, read.Validator, read.LocalHeight, read.PinHash) {
 		return
 	}
 	if len(read.Outputs) != len(read.Outpoints) || len(read.Confirmations) != len(read.Txids) {
@@ -111,16 +126,15 @@ func (c *checker) checkRead(read *record.Read) {
 			read.Validator, len(read.Outputs)+len(read.Confirmations), len(read.Outpoints)+len(read.Txids))
 		return
 	}
-	c.external.SetPin(block.pin)
 	for index, outpoint := range read.Outpoints {
 		if expected := c.predictOutput(outpoint); read.Outputs[index] != expected {
-			c.addViolation(QueryAnswers, "validator %d answered %+v for output %v in block %d, expected %+v", read.Validator, read.Outputs[index], outpoint, block.Height, expected)
+			c.addViolation(QueryAnswers, "validator %d answered %+v for output %v in block %d, expected %+v", read.Validator, read.Outputs[index], outpoint, read.LocalHeight, expected)
 		}
 	}
 	for index, txid := range read.Txids {
 		if expected := c.external.GetConfirmations(txid); read.Confirmations[index] != expected {
 			c.addViolation(QueryAnswers, "validator %d answered %d confirmations for txid %s in block %d, expected %d",
-				read.Validator, read.Confirmations[index], txid, block.Height, expected)
+				read.Validator, read.Confirmations[index], txid, read.LocalHeight, expected)
 		}
 	}
 }

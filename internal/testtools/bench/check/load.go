@@ -57,6 +57,11 @@ func (c *checker) loadBlocks(ctx context.Context) error {
 			c.addKeys(read.Outpoints, read.Txids)
 			return ctx.Err()
 		}),
+		record.Visit(func(read *record.ScriptRead) error {
+			c.filter.AddOutpoint(read.Outpoint)
+			c.filter.AddScript(read.ScriptHash)
+			return ctx.Err()
+		}),
 	)
 	if err == nil && len(c.blocks) == 0 {
 		return errors.New("the record has no Block entry")

@@ -22,6 +22,7 @@ const (
 // The further checks that a run must pass.
 const (
 	QueryAnswers     = "query_answers"
+	ScriptAnswers    = "script_answers"
 	ContractOutcomes = "contract_outcomes"
 	PinFreshness     = "pin_freshness"
 	ReadFreshness    = "read_freshness"
@@ -85,7 +86,7 @@ type verdictTable map[string]*Verdict
 
 var (
 	promiseNames = []string{Agreement, Replay, NoLoss, PinMonotonic, CreditOnce, ReorgVisible, Superfinal, BlocksContinue, PinRecovery}
-	checkNames   = []string{QueryAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence, ReceiptProofs, PayoutOnce}
+	checkNames   = []string{QueryAnswers, ScriptAnswers, ContractOutcomes, PinFreshness, ReadFreshness, Convergence, ReceiptProofs, PayoutOnce}
 )
 
 func newVerdictTable() verdictTable {

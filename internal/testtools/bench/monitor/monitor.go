@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/bench/check/chainmodel"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 )
 
@@ -45,7 +46,9 @@ type Config struct {
 	ChecksReceiptProofs bool
 	// GetSimulatorStatus polls the simulator. The monitor sets the result's Time.
 	GetSimulatorStatus func(context.Context) (record.SimulatorStatus, error)
-	Writer             *record.Writer
+	// ExternalBlocks supplies the keys of the probes by script. Nil disables them.
+	ExternalBlocks chainmodel.Source
+	Writer         *record.Writer
 }
 
 // Monitor observes one run. Call Run, then CollectBlocks, then Close.
@@ -59,6 +62,8 @@ type Monitor struct {
 	statuses []record.ValidatorStatus
 	// finalTransactions has transactions that probes have seen, in the order of their seenAt.
 	finalTransactions []finalTransaction
+	// scriptSamples is only appended to, so a copy of it stays valid.
+	scriptSamples []scriptSample
 }
 
 // New returns a monitor, and writes the record.Network entry. It connects to no validator yet.
@@ -105,12 +110,18 @@ func (m *Monitor) Run(ctx context.Context) error {
 		offset := interval * time.Duration(index) / count
 		group.Go(func() { runPeriodically(ctx, offset, interval, func() { m.pollValidator(ctx, index) }) })
 		probeInterval := pollsPerValidatorProbe * interval
+		group.Go(func() {
+			runPeriodically(ctx, pollsPerValidatorProbe*offset, pollsPerValidatorProbe*interval, func() { m.probeScripts(ctx, index) })
+		})
 		if index >= len(m.clients)-m.config.FollowerCount {
 			probeInterval = followerProbeInterval
 		}
 		group.Go(func() {
 			runPeriodically(ctx, pollsPerValidatorProbe*offset, probeInterval, func() { m.probeNode(ctx, index) })
 		})
+	}
+	if m.config.ExternalBlocks != nil {
+		group.Go(func() { m.sampleScripts(ctx) })
 	}
 	runPeriodically(ctx, 0, simulatorPollInterval, func() { m.pollSimulator(ctx) })
 	group.Wait()

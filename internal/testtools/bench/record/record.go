@@ -39,6 +39,7 @@ func (*Probe) getKind() kind           { return 11 }
 func (*ReceiptProof) getKind() kind    { return 12 }
 func (*InjectedSpend) getKind() kind   { return 13 }
 func (*Epoch) getKind() kind           { return 14 }
+func (*ScriptRead) getKind() kind      { return 15 }
 
 // Time is a wall-clock time in nanoseconds since the Unix epoch.
 type Time uint64

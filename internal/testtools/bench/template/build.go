@@ -103,6 +103,9 @@ func indexHistory(ctx context.Context, config Config, directory layout.Directory
 	progress := rate.Sometimes{Interval: progressInterval}
 	return validator, runUntilStatus(ctx, validator, func(status pinapi.NodeStatus) error {
 		if status.ObserverTip.Height == tipHeight {
+			if height := status.ScriptIndexHeight; height != nil && *height < status.Pin.Height {
+				return errors.New("it is building the script index")
+			}
 			return nil
 		}
 		progress.Do(func() {

@@ -114,7 +114,7 @@ func (t *Template) copyTree(name, targetRoot string) error {
 
 // isImmutable recognizes Pebble's tables, external block bodies and read-only files.
 func isImmutable(path string, info fs.FileInfo) bool {
-	return slices.Contains([]string{".sst", ".blob", ".table"}, filepath.Ext(path)) || filepath.Base(filepath.Dir(path)) == "bodies" || info.Mode()&0o222 == 0
+	return slices.Contains([]string{".sst", ".blob", ".table", ".layer", ".spenders"}, filepath.Ext(path)) || filepath.Base(filepath.Dir(path)) == "bodies" || info.Mode()&0o222 == 0
 }
 
 func copyFile(sourcePath, targetPath string, mode fs.FileMode) error {

@@ -17,10 +17,17 @@ const filterWordCount = 1 << 24
 type Filter struct {
 	seed  maphash.Seed
 	words []uint64
+	// scriptHashes is exact.
+	scriptHashes map[common.Hash]bool
 }
 
 // NewFilter returns an empty filter.
-func NewFilter() *Filter { return &Filter{maphash.MakeSeed(), make([]uint64, filterWordCount)} }
+func NewFilter() *Filter {
+	return &Filter{maphash.MakeSeed(), make([]uint64, filterWordCount), make(map[common.Hash]bool)}
+}
+
+// AddScript makes the model keep all outputs with scriptHash.
+func (f *Filter) AddScript(scriptHash common.Hash) { f.scriptHashes[scriptHash] = true }
 
 // AddOutpoint makes the model keep one output.
 func (f *Filter) AddOutpoint(outpoint pinapi.Outpoint) { f.AddTxid(ComputeOutputID(outpoint)) }

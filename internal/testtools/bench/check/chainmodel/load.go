@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -23,13 +24,20 @@ const loadBatchLength = 256
 // blockContent is the part of a block that passes the filter.
 type blockContent struct {
 	transactions map[common.Hash]*transaction
-	spent        []pinapi.Outpoint
+	txids        []common.Hash
+	// inputs has all of the block's, until the outputs that the batch pays to the scripts of the filter are known.
+	inputs []input
+}
+
+type input struct {
+	spent                        pinapi.Outpoint
+	transactionIndex, inputIndex uint32
 }
 
 // Load reads the bodies of pins and their ancestors. The model answers at each of pins, for the
-// keys in filter.
+// keys in filter, to which it adds the outputs of its scripts.
 func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spentWindow uint32) (*Model, error) {
-	model := &Model{spentWindow: spentWindow, transactions: make(map[common.Hash]*transaction)}
+	model := &Model{spentWindow: spentWindow, transactions: make(map[common.Hash]*transaction), outpointsByScript: make(map[common.Hash][]pinapi.Outpoint)}
 	for batch := range slices.Chunk(listAncestors(pins), loadBatchLength) {
 		contents := make([]blockContent, len(batch))
 		group, ctx := errgroup.WithContext(ctx)
@@ -48,7 +56,17 @@ func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spe
 			return nil, err
 		}
 		for index, block := range batch {
-			model.applyBlock(block, contents[index])
+			model.addTransactions(block, contents[index].transactions, filter)
+		}
+		var filtering sync.WaitGroup
+		for index := range contents {
+			filtering.Go(func() {
+				contents[index].inputs = slices.DeleteFunc(contents[index].inputs, func(candidate input) bool { return !filter.hasOutpoint(candidate.spent) })
+			})
+		}
+		filtering.Wait()
+		for index, block := range batch {
+			model.addSpends(block, contents[index])
 		}
 	}
 	return model, nil
@@ -71,17 +89,15 @@ func listAncestors(tips []*Block) (blocks []*Block) {
 func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
 	content := blockContent{transactions: make(map[common.Hash]*transaction)}
 	for index, message := range body.Transactions {
-		for _, input := range message.TxIn {
-			previous := input.PreviousOutPoint
-			if outpoint := (pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(previous.Hash), Vout: previous.Index}); filter.hasOutpoint(outpoint) {
-				content.spent = append(content.spent, outpoint)
-			}
+		for inputIndex, source := range message.TxIn {
+			spent := pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(source.PreviousOutPoint.Hash), Vout: source.PreviousOutPoint.Index}
+			content.inputs = append(content.inputs, input{spent, uint32(index), uint32(inputIndex)})
 		}
 		txid, kept := common.Hash(bitcoin.ToDisplayOrder(message.TxHash())), &transaction{isCoinbase: index == 0}
-		kept.txidSuffix = [4]byte(txid[txidPrefixBytes:])
+		content.txids, kept.txidSuffix = append(content.txids, txid), [4]byte(txid[txidPrefixBytes:])
 		for vout, output := range message.TxOut {
-			if filter.hasOutpoint(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}) {
-				kept.addOutput(uint32(vout), output)
+			if scriptHash := sha256.Sum256(output.PkScript); filter.scriptHashes[scriptHash] || filter.hasOutpoint(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}) {
+				kept.addOutput(uint32(vout), output, scriptHash)
 				content.transactions[txid] = kept
 			}
 		}
@@ -89,25 +105,32 @@ func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
 	return content
 }
 
-func (t *transaction) addOutput(vout uint32, output *wire.TxOut) {
+func (t *transaction) addOutput(vout uint32, output *wire.TxOut, scriptHash common.Hash) {
 	script := output.PkScript
 	isUnspendable := len(script) > txscript.MaxScriptSize || bytes.HasPrefix(script, []byte{txscript.OP_RETURN})
-	t.outputs = append(t.outputs, Output{
-		transaction: t, vout: vout, isUnspendable: isUnspendable, value: uint64(output.Value), scriptHash: sha256.Sum256(script),
-	})
+	t.outputs = append(t.outputs, Output{transaction: t, vout: vout, isUnspendable: isUnspendable, value: uint64(output.Value), scriptHash: scriptHash})
 }
 
-func (m *Model) applyBlock(block *Block, content blockContent) {
-	for txid, created := range content.transactions {
+func (m *Model) addTransactions(block *Block, transactions map[common.Hash]*transaction, filter *Filter) {
+	for txid, created := range transactions {
 		if m.transactions[txid] == nil {
 			m.transactions[txid] = created
+			for _, output := range created.outputs {
+				if outpoint := (pinapi.Outpoint{Txid: txid, Vout: output.vout}); filter.scriptHashes[output.scriptHash] {
+					m.outpointsByScript[output.scriptHash] = append(m.outpointsByScript[output.scriptHash], outpoint)
+					filter.AddOutpoint(outpoint)
+				}
+			}
 		}
 		known := m.transactions[txid]
 		known.blocks = append(known.blocks, block)
 	}
-	for _, outpoint := range content.spent {
-		if output := m.FindOutput(outpoint); output != nil {
-			output.spendingBlocks = append(output.spendingBlocks, block)
+}
+
+func (m *Model) addSpends(block *Block, content blockContent) {
+	for _, source := range content.inputs {
+		if output := m.FindOutput(source.spent); output != nil {
+			output.spends = append(output.spends, spend{block, content.txids[source.transactionIndex], source.inputIndex})
 		}
 	}
 }

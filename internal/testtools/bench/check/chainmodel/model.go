@@ -44,12 +44,12 @@ type transaction struct {
 
 // Output is the history of an output on all branches. A nil *Output is absent at every pin.
 type Output struct {
-	transaction    *transaction
-	spendingBlocks []*Block
-	vout           uint32
-	isUnspendable  bool
-	value          uint64
-	scriptHash     common.Hash
+	transaction   *transaction
+	spends        []spend
+	vout          uint32
+	isUnspendable bool
+	value         uint64
+	scriptHash    common.Hash
 }
 
 // GetOutpoint returns the outpoint of o, whose output ID is id.
@@ -62,6 +62,8 @@ func (o *Output) GetOutpoint(id common.Hash) pinapi.Outpoint {
 type Model struct {
 	spentWindow  uint32
 	transactions map[common.Hash]*transaction
+	// outpointsByScript has the outputs of the scripts in the filter.
+	outpointsByScript map[common.Hash][]pinapi.Outpoint
 	// chain has the pin and its ancestors, by height.
 	chain []*Block
 }
@@ -120,11 +122,11 @@ func (m *Model) GetAnswer(output *Output) Answer {
 		Confirmations: pinHeight - creator.Height + 1, Value: output.value, ScriptHash: output.scriptHash,
 	}
 	var windowStart uint32
-	switch spender := m.findPinnedBlock(output.spendingBlocks); {
+	switch spender := m.findPinnedSpend(output); {
 	case output.isUnspendable:
 		answer.Status, windowStart = StatusUnspendable, creator.Height
 	case spender != nil:
-		answer.Status, answer.SpentHeight, windowStart = StatusRecentlySpent, spender.Height, spender.Height
+		answer.Status, answer.SpentHeight, windowStart = StatusRecentlySpent, spender.block.Height, spender.block.Height
 	default:
 		return answer
 	}
