@@ -56,7 +56,8 @@ func (f *fixture) requireRevert(t *testing.T, name string, input []byte) {
 
 // mineOutputs returns outpoints that are unspent, spent, unspendable, absent and an immature coinbase.
 func (f *fixture) mineOutputs() (outpoints []wire.OutPoint) {
-	payment := f.External.NewPayment(f.Pin, bitcointest.NewOutput(11), bitcointest.NewOutput(22), wire.NewTxOut(33, []byte{txscript.OP_RETURN}))
+	script := []byte{txscript.OP_2}
+	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(11, script), wire.NewTxOut(22, script), wire.NewTxOut(33, []byte{txscript.OP_RETURN}))
 	for vout := range 4 {
 		outpoints = append(outpoints, wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)})
 	}

@@ -1,6 +1,7 @@
 package contracts_test
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"math/big"
 	"slices"
@@ -31,11 +32,23 @@ func listQueries(outpoints []wire.OutPoint) (queries [][]byte) {
 		id, txid := bitcoin.NewOutputID(outpoint), bitcoin.ToDisplayOrder(outpoint.Hash)
 		ids, txids = append(ids, id), append(txids, txid)
 		packed = binary.BigEndian.AppendUint32(append(packed, txid[:]...), outpoint.Index)
-		queries = append(queries, mock.PackGetOutput(txid, outpoint.Index), mock.PackGetOutputById(id), mock.PackIsUnspent(id), mock.PackGetConfirmations(txid))
+		queries = append(queries, mock.PackGetOutput(txid, outpoint.Index), mock.PackGetOutputById(id), mock.PackIsUnspent(id), mock.PackGetConfirmations(txid), mock.PackGetSpender(id))
 	}
 	return append(queries, mock.PackGetOutputBatch(packed), mock.PackGetOutputBatch(packed[1:]), mock.PackGetOutputByIdBatch(ids),
 		mock.PackIsUnspentBatch(ids), mock.PackGetConfirmationsBatch(txids), mock.PackIsOnPinnedChain([32]byte{}),
 		mock.PackGetHeader(1000), mock.PackGetReorg(1000), mock.PackGetSuperfinalHeight())
+}
+
+// listScriptQueries takes scripts that no coinbase pays, because the mock lacks most of those.
+func listScriptQueries(height bitcoin.Height, outputs []*wire.TxOut) (queries [][]byte) {
+	for _, output := range outputs {
+		scriptHash := sha256.Sum256(output.PkScript)
+		for _, number := range []uint8{0, 1, 3, 100, 101} {
+			queries = append(queries, mock.PackGetBalance(scriptHash, uint32(number)), mock.PackListOutputs(scriptHash, [32]byte{}, number),
+				mock.PackListOutputs(scriptHash, bitcoin.NewOutputCursor(height+bitcoin.Height(number), bitcoin.OutputID{}), 1))
+		}
+	}
+	return queries
 }
 
 func TestMockAnswersAsThePrecompileDoes(t *testing.T) {
@@ -52,7 +65,7 @@ func TestMockAnswersAsThePrecompileDoes(t *testing.T) {
 		for _, receipt := range f.ExecuteCalls(0, &address, inputs...) {
 			require.Equal(t, types.ReceiptStatusSuccessful, receipt.Status)
 		}
-		for _, query := range listQueries(append(outpoints, alias)) {
+		for _, query := range append(listQueries(append(outpoints, alias)), listScriptQueries(base.Ref.Height, payment.TxOut[1:])...) {
 			expected, expectedErr := f.CallContract(t.Context(), ethereum.CallMsg{To: &system.Address, Data: query}, nil)
 			actual, err := f.CallContract(t.Context(), ethereum.CallMsg{To: &address, Data: query}, nil)
 			require.Equal(t, expectedErr, err, "query %x", query)
@@ -72,7 +85,7 @@ func TestMockAnswersAsThePrecompileDoes(t *testing.T) {
 
 	f.ExecuteCalls(0, &address, slices.Repeat([][]byte{packMine(1)}, int(base.Ref.Height)+1)...)
 	compareAfterCalls(mock.PackSetSpentWindow(lendtest.SpentWindow), packMine(1), packAdd(0), packAdd(1), packAdd(2),
-		packMine(2), mock.PackSpendOutput(bitcoin.NewOutputID(outpoints[1])),
+		packMine(2), mock.PackSpendOutputBy(bitcoin.NewOutputID(outpoints[1]), bitcoin.ToDisplayOrder(f.Pin.Transactions[1].TxHash()), 0),
 		mock.PackAddCoinbaseOutput(bitcoin.ToDisplayOrder(coinbase.TxHash()), 0, uint64(coinbase.TxOut[0].Value), coinbase.TxOut[0].PkScript))
 	for range lendtest.SpentWindow {
 		f.MineBlocks(1)

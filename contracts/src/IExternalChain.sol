@@ -28,6 +28,26 @@ interface IExternalChain {
         uint32 spentHeight; // 0 unless RECENTLY_SPENT
     }
 
+    /// @dev An unspent output.
+    struct ListedOutput {
+        bytes32 outputId;
+        bytes32 txid;
+        uint32 vout;
+        uint64 value; // satoshis
+        uint32 height;
+        uint32 confirmations;
+        bool coinbase;
+    }
+
+    /// @dev `status` is that of the output. The other fields are zero unless it is RECENTLY_SPENT.
+    struct Spender {
+        Status status;
+        bytes32 txid;
+        uint32 inputIndex;
+        uint32 height;
+        uint32 confirmations;
+    }
+
     struct Pin {
         uint32 height;
         bytes32 blockHash;
@@ -93,6 +113,26 @@ interface IExternalChain {
         uint8 count,
         uint256 minConfirmations
     ) external view returns (uint256 value, uint256 excludedMask);
+
+    /// @notice Sums the unspent outputs of a script that have `minConfirmations`, including immature coinbase outputs.
+    /// Its gas does not depend on their number. Needs rules version 4.
+    /// @param scriptHash sha256(script). `ExternalAddress` computes it from an address.
+    /// @return value The sum in satoshis.
+    function getBalance(bytes32 scriptHash, uint32 minConfirmations) external view returns (uint64 value, uint64 outputCount);
+
+    /// @notice Lists the unspent outputs of a script by height, txid and vout. Needs rules version 4.
+    /// @param cursor Zero for the first page, `bytes32(bytes4(height))` to start at a height, or an earlier `nextCursor`.
+    /// @param count From 1 to 100. The gas depends on it, and not on the length of `outputs`.
+    /// @return outputs Fewer than `count` only at the end.
+    /// @return nextCursor Zero after the last output.
+    function listOutputs(
+        bytes32 scriptHash,
+        bytes32 cursor,
+        uint8 count
+    ) external view returns (ListedOutput[] memory outputs, bytes32 nextCursor);
+
+    /// @notice The input that spent an output within the spent window. Needs rules version 4.
+    function getSpender(bytes32 outputId) external view returns (Spender memory);
 
     function getPin() external view returns (Pin memory);
 

@@ -1,6 +1,7 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {ExternalAddress} from "../../src/ExternalAddress.sol";
 import {OutputBatch, OutputSummary, UnspentBatch} from "../../src/ExternalBatches.sol";
 import {ExternalChain} from "../../src/ExternalChain.sol";
 import {ExternalTransaction} from "../../src/ExternalTransaction.sol";
@@ -65,6 +66,10 @@ contract LibraryHarness {
 
     function decodeTransaction(bytes calldata data) external pure returns (ExternalTransaction.Transaction memory) {
         return ExternalTransaction.decodeTransaction(data);
+    }
+
+    function decodeAddress(string calldata text, ExternalAddress.Network network) external pure returns (bytes memory) {
+        return ExternalAddress.decodeAddress(text, network);
     }
 
     function _unpackOutputs(OutputBatch memory batch) private pure returns (IExternalChain.Output[] memory outputs) {

@@ -29,10 +29,13 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
         uint64 value;
         bool coinbase;
         bool unspendable;
+        uint32 spendingInputIndex;
+        bytes32 spendingTxid;
     }
 
     uint256 private constant CONFIRMATION_DEPTH = 6;
     uint256 private constant MAX_SCRIPT_BYTES = 10_000;
+    uint256 private constant MAX_LISTED_OUTPUTS = 100;
     uint256 private constant OUTPOINT_BYTES = 36;
     bytes1 private constant OP_RETURN = 0x6a;
 
@@ -48,6 +51,8 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
     uint64 private _superfinalHeight;
     uint32 private _spentWindow;
     uint64 private _pinCaughtUpAt;
+    mapping(bytes32 scriptHash => bytes32[]) private _outputIdsByScript;
+    mapping(bytes32 scriptHash => mapping(bytes32 outputId => bool)) private _isListed;
 
     error OutputNotUnspent(bytes32 outputId);
     error InvalidReorgDepth(uint32 depth, uint32 pinHeight);
@@ -56,7 +61,10 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
     function addOutput(bytes32 txid, uint32 vout, uint64 value, bytes calldata script) public returns (bytes32 outputId) {
         outputId = _computeOutputId(txid, vout);
         bool unspendable = bytes1(script) == OP_RETURN || script.length > MAX_SCRIPT_BYTES;
-        _outputs[outputId] = OutputRecord(txid, sha256(script), getPin().blockHash, 0, value, false, unspendable);
+        bytes32 scriptHash = sha256(script);
+        _outputs[outputId] = OutputRecord(txid, scriptHash, getPin().blockHash, 0, value, false, unspendable, 0, 0);
+        if (!_isListed[scriptHash][outputId]) _outputIdsByScript[scriptHash].push(outputId);
+        _isListed[scriptHash][outputId] = true;
         _outputIds[txid].push(outputId);
     }
 
@@ -66,10 +74,16 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
         return outputId;
     }
 
-    /// @notice Spends an output in the pinned block.
+    /// @notice Spends an output in the pinned block, by a transaction whose txid is zero.
     function spendOutput(bytes32 outputId) external {
+        spendOutputBy(outputId, 0, 0);
+    }
+
+    /// @notice Spends an output in the pinned block, and sets the answer of `getSpender`.
+    function spendOutputBy(bytes32 outputId, bytes32 txid, uint32 inputIndex) public {
         require(isUnspent(outputId), OutputNotUnspent(outputId));
-        _outputs[outputId].spendingBlockHash = getPin().blockHash;
+        OutputRecord storage record = _outputs[outputId];
+        (record.spendingBlockHash, record.spendingTxid, record.spendingInputIndex) = (getPin().blockHash, txid, inputIndex);
     }
 
     /// @notice Moves the pin by `count` empty blocks, at the current `block.timestamp`.
@@ -175,6 +189,37 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
         return super.sumStoredSpendable(account, firstSlot, count, minConfirmations);
     }
 
+    function getBalance(bytes32 scriptHash, uint32 minConfirmations) external view returns (uint64 value, uint64 outputCount) {
+        ListedOutput[] memory outputs = _listUnspentOutputs(scriptHash, 0);
+        for (uint256 index; index < outputs.length; ++index) {
+            if (outputs[index].confirmations < minConfirmations) continue;
+            value += outputs[index].value;
+            ++outputCount;
+        }
+    }
+
+    function listOutputs(
+        bytes32 scriptHash,
+        bytes32 cursor,
+        uint8 count
+    ) external view returns (ListedOutput[] memory outputs, bytes32 nextCursor) {
+        _requireValidQuery(count != 0 && count <= MAX_LISTED_OUTPUTS, "count is not from 1 to 100");
+        outputs = _listUnspentOutputs(scriptHash, cursor);
+        if (outputs.length > count) {
+            nextCursor = _computeCursor(outputs[count]);
+            _truncateOutputs(outputs, count);
+        }
+    }
+
+    function getSpender(bytes32 outputId) external view returns (Spender memory spender) {
+        OutputRecord storage record = _outputs[outputId];
+        spender.status = _getStatus(record);
+        if (spender.status != Status.RECENTLY_SPENT) return spender;
+        (spender.txid, spender.inputIndex) = (record.spendingTxid, record.spendingInputIndex);
+        spender.height = _heights[record.spendingBlockHash];
+        spender.confirmations = _getPinHeight() - spender.height + 1;
+    }
+
     /// @dev Each block counts as one unit of work.
     function getPin() public view returns (Pin memory) {
         return Pin(_getPinHeight(), _blockHashes[_getPinHeight()], _blockHashes.length, _pinMovedAt, uint64(_reorgs.length));
@@ -216,6 +261,38 @@ contract MockExternalChain is IExternalChain, StoredOutputReader {
         _heights[blockHash] = uint32(_blockHashes.length);
         _blockHashes.push(blockHash);
         _pinMovedAt = uint64(block.timestamp);
+    }
+
+    /// @dev Returns all unspent outputs of `scriptHash` from `cursor` on, after an insertion sort.
+    function _listUnspentOutputs(bytes32 scriptHash, bytes32 cursor) private view returns (ListedOutput[] memory outputs) {
+        bytes32[] storage outputIds = _outputIdsByScript[scriptHash];
+        outputs = new ListedOutput[](outputIds.length);
+        uint256 count;
+        for (uint256 index; index < outputIds.length; ++index) {
+            bytes32 id = outputIds[index];
+            Output memory output = getOutputById(id);
+            ListedOutput memory listed = ListedOutput(
+                id, _outputs[id].txid, uint32(uint256(id)), output.value, output.height, output.confirmations, output.coinbase
+            );
+            if (output.status != Status.UNSPENT || output.scriptHash != scriptHash || _computeCursor(listed) < cursor) continue;
+            uint256 position = count;
+            ++count;
+            for (; position > 0 && _computeCursor(outputs[position - 1]) > _computeCursor(listed); --position) {
+                outputs[position] = outputs[position - 1];
+            }
+            outputs[position] = listed;
+        }
+        _truncateOutputs(outputs, count);
+    }
+
+    function _computeCursor(ListedOutput memory output) private pure returns (bytes32) {
+        return bytes32(abi.encodePacked(output.height, bytes24(output.txid), output.vout));
+    }
+
+    function _truncateOutputs(ListedOutput[] memory outputs, uint256 length) private pure {
+        assembly ("memory-safe") {
+            mstore(outputs, length)
+        }
     }
 
     function _getPinHeight() private view returns (uint32) {

@@ -115,6 +115,9 @@ func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload 
 	if rules.RecordsPinStalls {
 		queries.EnableVersion3Methods(r.config.Network.External.SpentWindow)
 	}
+	if rules.AnswersScriptQueries {
+		queries.EnableScriptMethods()
+	}
 	core.ProcessParentBlockHash(header.ParentHash, evm, nil)
 
 	block, body := &execution.Block{Payload: payload.PayloadHeader}, &types.Body{Withdrawals: types.Withdrawals{}}

@@ -127,6 +127,6 @@ type meteredQueries struct {
 
 func (q meteredQueries) Run(input []byte) ([]byte, error) {
 	query := q.ParseQuery(input)
-	q.meter.AddQuery(query.Gas, query.ItemCount)
+	q.meter.AddQuery(query.Gas, query.ItemCount, query.SearchWork)
 	return q.Contract.Run(input)
 }

@@ -28,17 +28,23 @@ func (m *Meter) AddPrecompileCall(price PrecompilePrice) {
 		m.ObservePrecompileCall(price.Gas)
 	}
 	m.precompileWork += price.work
-	if price.work > m.rates.MaxParallelPrecompileCall {
-		if m.hasLongCall = true; m.IsOptimistic {
-			m.Cancel() // addComputation then unwinds the run.
-		}
-	}
+	m.checkLongCall(price.work)
 	m.replacedGas += int64(price.Gas)
 	m.addComputation(price.work)
 }
 
+// checkLongCall precedes the addComputation of a call that cannot be interrupted.
+func (m *Meter) checkLongCall(work int64) {
+	if work > m.rates.MaxParallelPrecompileCall {
+		if m.hasLongCall = true; m.IsOptimistic {
+			m.Cancel() // addComputation then unwinds the run.
+		}
+	}
+}
+
 // AddQuery precedes the answer to a call of the external chain precompile, once its gas is paid.
-func (m *Meter) AddQuery(gas uint64, itemCount int) {
+func (m *Meter) AddQuery(gas uint64, itemCount int, searchWork uint64) {
+	m.checkLongCall(int64(searchWork))
 	m.replacedGas += int64(gas)
-	m.addComputation(m.rates.Query + m.rates.QueryItem*int64(itemCount))
+	m.addComputation(m.rates.Query + m.rates.QueryItem*int64(itemCount) + int64(searchWork))
 }

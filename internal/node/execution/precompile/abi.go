@@ -38,6 +38,7 @@ const (
 	wordArray                       // bytes32[]: the length counts items
 	packedBytes                     // bytes: the length counts bytes
 	slotRange                       // a static tuple that names storage slots, which are the items
+	pageRequest                     // a static tuple that ends with a count, which is one less than the items
 )
 
 type method struct {
@@ -87,15 +88,18 @@ func indexMethods(methods []*method) map[[selectorBytes]byte]*method {
 }
 
 // findMethod returns nil unless input starts with the selector of an enabled method.
-func (c *Contract) findMethod(input []byte) *method {
+func (c *Contract) findMethod(input []byte) (found *method, isScriptMethod bool) {
 	if len(input) < selectorBytes {
-		return nil
+		return nil, false
 	}
-	method := methodsBySelector[[selectorBytes]byte(input)]
-	if method == nil && c.hasVersion3Methods {
-		method = version3MethodsBySelector[[selectorBytes]byte(input)]
+	found = methodsBySelector[[selectorBytes]byte(input)]
+	if found == nil && c.hasVersion3Methods {
+		found = version3MethodsBySelector[[selectorBytes]byte(input)]
 	}
-	return method
+	if found == nil && c.hasScriptMethods {
+		return scriptMethodsBySelector[[selectorBytes]byte(input)], true
+	}
+	return found, false
 }
 
 // parseArguments accepts only the canonical layout, so that gas bounds the input's length. items aliases arguments.
@@ -103,9 +107,12 @@ func (m *method) parseArguments(arguments []byte) (items []byte, itemCount int, 
 	if m.kind == staticTuple {
 		return arguments, 1, len(arguments) == m.itemBytes
 	}
-	if m.kind == slotRange {
+	if m.kind == slotRange || m.kind == pageRequest {
 		if len(arguments) != m.itemBytes {
 			return nil, 0, false
+		}
+		if m.kind == pageRequest {
+			return arguments, min(int(arguments[len(arguments)-1]), maxListedOutputs) + 1, true
 		}
 		return arguments, getSlotCount(arguments), true
 	}
@@ -164,6 +171,7 @@ const (
 	errNotPayable     revertReason = "not payable"
 	errHeightAbovePin revertReason = "height is above the pin"
 	errReorgIndex     revertReason = "reorg index is out of range"
+	errPageLength     revertReason = "count is not from 1 to 100"
 )
 
 func (r revertReason) Error() string { return string(r) }

@@ -51,6 +51,7 @@ type Contract struct {
 
 	rejectsValue       bool
 	hasVersion3Methods bool
+	hasScriptMethods   bool
 	spentWindow        uint32
 
 	// Scratch buffers, reused between calls.
@@ -82,6 +83,8 @@ type Query struct {
 	Gas uint64
 	// ItemCount is the number of lookups that the input asks for, or 0 if it is malformed.
 	ItemCount int
+	// SearchWork is the part of Gas that counts as work in full, in place of ItemCount. Only the script methods have any.
+	SearchWork uint64
 	// method is nil if the input is malformed.
 	method       *method
 	input, items []byte
@@ -89,9 +92,13 @@ type Query struct {
 
 // ParseQuery takes constant time. The result aliases input.
 func (c *Contract) ParseQuery(input []byte) Query {
-	if method := c.findMethod(input); method != nil {
+	if method, isScriptMethod := c.findMethod(input); method != nil {
 		if items, itemCount, isValid := method.parseArguments(input[selectorBytes:]); isValid {
-			return Query{baseGas + method.itemGas*uint64(itemCount), itemCount, method, input, items}
+			itemsGas := method.itemGas * uint64(itemCount)
+			if isScriptMethod {
+				return Query{Gas: baseGas + itemsGas, SearchWork: itemsGas, method: method, input: input, items: items}
+			}
+			return Query{Gas: baseGas + itemsGas, ItemCount: itemCount, method: method, input: input, items: items}
 		}
 	}
 	return Query{Gas: baseGas}
@@ -148,7 +155,7 @@ func (c *Contract) updateDigest(input, output []byte, isReverted bool) {
 type Summary struct {
 	// Digest is the SHA-256 of every query and answer in call order, or nil if there was none.
 	Digest []byte
-	// LookupCount is the number of output and confirmation lookups.
+	// LookupCount is the number of output and confirmation lookups. A script method counts as one.
 	LookupCount uint64
 }
 

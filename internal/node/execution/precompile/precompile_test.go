@@ -23,6 +23,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/precompile"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/execution/system/systemtest"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
@@ -30,7 +31,7 @@ var binding = contracts.NewIExternalChain()
 
 // fixture is a pinned chain with an output of every status, and one recorded reorg.
 type fixture struct {
-	view    bitcoin.View
+	view    bitcoin.ScriptView
 	records system.Records
 	// outpoints are recently spent, unspent, unspendable, a coinbase, an absent vout, a txid that
 	// differs from a real one in its last displayed byte, and coinbases with 99 and 100 confirmations.
@@ -90,6 +91,12 @@ func newFixture() *fixture {
 }
 
 func (f *fixture) newContract() *precompile.Contract {
+	contract := f.newVersion3Contract()
+	contract.EnableScriptMethods()
+	return contract
+}
+
+func (f *fixture) newVersion3Contract() *precompile.Contract {
 	contract := f.newVersion2Contract()
 	contract.EnableVersion3Methods(spentWindow)
 	return contract
@@ -107,6 +114,11 @@ func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 		binding.PackGetSpentWindow(), binding.PackGetPinCaughtUpAt(pinMovedAt - 1), binding.PackGetPinCaughtUpAt(pinMovedAt),
 		binding.PackGetHeader(0), binding.PackGetHeader(uint32(f.view.Pin().Height)), binding.PackGetHeader(uint32(f.view.Pin().Height) + 1),
 	}
+	for _, scriptHash := range [][32]byte{sha256.Sum256(bitcointest.NewOutput(0).PkScript), {}} {
+		for _, number := range []uint8{0, 2, 100, 101} {
+			inputs = append(inputs, binding.PackGetBalance(scriptHash, uint32(number)), binding.PackListOutputs(scriptHash, [32]byte{3: 100}, number))
+		}
+	}
 	for _, hash := range f.blockHashes {
 		inputs = append(inputs, binding.PackIsOnPinnedChain(hash))
 	}
@@ -120,7 +132,7 @@ func (f *fixture) listInputs(outpoints []wire.OutPoint) [][]byte {
 	for _, outpoint := range outpoints {
 		id, txid := bitcoin.NewOutputID(outpoint), bitcoin.ToDisplayOrder(outpoint.Hash)
 		ids, txids, packed = append(ids, id), append(txids, txid), slices.Concat(packed, txid[:], id[bitcoin.OutputIDPrefixBytes:])
-		inputs = append(inputs, binding.PackGetOutput(txid, outpoint.Index), binding.PackGetOutputById(id), binding.PackIsUnspent(id), binding.PackGetConfirmations(txid))
+		inputs = append(inputs, binding.PackGetOutput(txid, outpoint.Index), binding.PackGetOutputById(id), binding.PackIsUnspent(id), binding.PackGetConfirmations(txid), binding.PackGetSpender(id))
 	}
 	return append(inputs, binding.PackGetOutputBatch(packed), binding.PackGetOutputByIdBatch(ids), binding.PackIsUnspentBatch(ids), binding.PackGetConfirmationsBatch(txids))
 }
@@ -155,15 +167,55 @@ func TestEveryMethodMatchesCompiledABI(t *testing.T) {
 }
 
 func TestVersion3MethodsAreMalformedInputUnderEarlierRules(t *testing.T) {
-	contract := newFixture().newVersion2Contract()
+	requireMalformedInputs(t, newFixture().newVersion2Contract(), binding.PackGetSpentWindow(), binding.PackGetPinCaughtUpAt(0))
+}
+
+func requireMalformedInputs(t *testing.T, contract *precompile.Contract, inputs ...[]byte) {
 	expected, _ := contract.Run(nil)
-	for _, input := range [][]byte{binding.PackGetSpentWindow(), binding.PackGetPinCaughtUpAt(0)} {
+	for _, input := range inputs {
 		output, err := contract.Run(input)
 		require.ErrorIs(t, err, vm.ErrExecutionReverted)
 		require.Equal(t, expected, output)
 		require.EqualValues(t, 100, contract.RequiredGas(input))
 		require.Zero(t, contract.ParseQuery(input).ItemCount)
 		require.Zero(t, contract.TakeSummary())
+	}
+}
+
+func TestScriptMethodsAreMalformedInputUnderEarlierRules(t *testing.T) {
+	requireMalformedInputs(t, newFixture().newVersion3Contract(),
+		binding.PackGetBalance([32]byte{}, 0), binding.PackListOutputs([32]byte{}, [32]byte{}, 1), binding.PackGetSpender([32]byte{}))
+}
+
+// failingScriptView has an index that is not ready.
+type failingScriptView struct{ bitcoin.ScriptView }
+
+func (failingScriptView) GetBalance([32]byte, uint32) (bitcoin.Balance, error) {
+	return bitcoin.Balance{}, errkind.ErrUnavailable
+}
+
+func (failingScriptView) ListOutputs([32]byte, bitcoin.OutputCursor, int) (bitcoin.OutputPage, error) {
+	return bitcoin.OutputPage{}, errkind.ErrUnavailable
+}
+
+func (failingScriptView) GetSpender(bitcoin.OutputID) (bitcoin.Spender, error) {
+	return bitcoin.Spender{}, errkind.ErrUnavailable
+}
+
+func TestScriptIndexFailureIsNeitherAnswerNorRevert(t *testing.T) {
+	f := newFixture()
+	for _, view := range []bitcoin.View{failingScriptView{f.view}, struct{ bitcoin.View }{f.view}} {
+		for _, input := range [][]byte{binding.PackGetBalance([32]byte{}, 0), binding.PackListOutputs([32]byte{}, [32]byte{}, 1), binding.PackGetSpender([32]byte{})} {
+			isCanceled := false
+			contract := precompile.New(view, nil, f.records, func() { isCanceled = true })
+			contract.EnableScriptMethods()
+			output, err := contract.Run(input)
+			require.Nil(t, output)
+			require.Error(t, err)
+			require.Equal(t, err, contract.Err())
+			require.True(t, isCanceled)
+			require.Nil(t, contract.TakeSummary().Digest)
+		}
 	}
 }
 
@@ -218,6 +270,10 @@ func TestGasSchedule(t *testing.T) {
 		{binding.PackSumStoredSpendable(storingAccount, common.Hash{}, 255, common.Big0), 637_600},
 		{binding.PackGetOutputBatch(make([]byte, 10*36)), 4100},
 		{binding.PackGetOutputByIdBatch(make([][32]byte, 1000)), 400_100},
+		{binding.PackGetBalance([32]byte{}, 0), 6100},
+		{binding.PackGetSpender([32]byte{}), 1100},
+		{binding.PackListOutputs([32]byte{}, [32]byte{}, 1), 100_100},
+		{binding.PackListOutputs([32]byte{}, [32]byte{}, 100), 5_050_100},
 	} {
 		require.Equal(t, test.gas, contract.RequiredGas(test.input), "selector %x", test.input[:4])
 	}

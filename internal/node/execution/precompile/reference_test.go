@@ -22,7 +22,7 @@ const (
 // reference answers one call with go-ethereum's reflective codec and the compiled ABI.
 type reference struct {
 	t     require.TestingT
-	view  bitcoin.View
+	view  bitcoin.ScriptView
 	state fixtureState
 
 	output       []byte
@@ -67,6 +67,8 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 		return []any{r.computeOutpointBatch(arguments[0].([]byte))}
 	case "sumStoredSpendable":
 		return r.computeStoredSum(arguments[0].(common.Address), arguments[1].([32]byte), arguments[2].(uint8), arguments[3].(*big.Int))
+	case "getBalance", "listOutputs", "getSpender":
+		return r.computeScriptResults(method, arguments)
 	case "getPin":
 		pin := r.view.Pin()
 		return []any{contracts.IExternalChainPin{
@@ -101,6 +103,38 @@ func (r *reference) computeResults(method string, arguments []any) []any {
 		return []any{uint64(0)}
 	}
 	return []any{r.computeWordBatch(method, arguments[0].([][32]byte))}
+}
+
+func (r *reference) computeScriptResults(method string, arguments []any) []any {
+	if method == "listOutputs" && (arguments[2].(uint8) < 1 || arguments[2].(uint8) > 100) {
+		r.revertReason = "count is not from 1 to 100"
+		return nil
+	}
+	r.lookupCount++
+	switch key := arguments[0].([32]byte); method {
+	case "getBalance":
+		balance, err := r.view.GetBalance(key, arguments[1].(uint32))
+		require.NoError(r.t, err)
+		return []any{balance.Value, balance.OutputCount}
+	case "listOutputs":
+		page, err := r.view.ListOutputs(key, arguments[1].([32]byte), int(arguments[2].(uint8)))
+		require.NoError(r.t, err)
+		var outputs []contracts.IExternalChainListedOutput
+		for _, output := range page.Outputs {
+			outputs = append(outputs, contracts.IExternalChainListedOutput{
+				OutputId: output.ID, Txid: common.HexToHash(output.Outpoint.Hash.String()), Vout: output.Outpoint.Index, Value: output.Value,
+				Height: uint32(output.Height), Confirmations: output.Confirmations, Coinbase: output.Coinbase,
+			})
+		}
+		return []any{outputs, [32]byte(page.NextCursor)}
+	default:
+		spender, err := r.view.GetSpender(key)
+		require.NoError(r.t, err)
+		return []any{contracts.IExternalChainSpender{
+			Status: uint8(spender.Status), Txid: common.HexToHash(spender.Txid.String()), InputIndex: spender.InputIndex,
+			Height: uint32(spender.Height), Confirmations: spender.Confirmations,
+		}}
+	}
 }
 
 func (r *reference) computeOutpointBatch(outpoints []byte) (packed [][32]byte) {

@@ -1,7 +1,7 @@
 package scriptindex
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
@@ -51,15 +51,7 @@ func (k *key) getOutputID() (id bitcoin.OutputID) {
 	return id
 }
 
-// compareKeys is faster than bytes.Compare, because most keys differ in their first words.
-func compareKeys(a, b *key) int {
-	for offset := 0; offset < keyBytes; offset += 4 {
-		if wordA, wordB := binary.BigEndian.Uint32(a[offset:]), binary.BigEndian.Uint32(b[offset:]); wordA != wordB {
-			return cmp.Compare(wordA, wordB)
-		}
-	}
-	return 0
-}
+func compareKeys(a, b *key) int { return bytes.Compare(a[:], b[:]) }
 
 // entry adds an output, or removes one that an older layer added.
 type entry struct {

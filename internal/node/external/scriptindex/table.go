@@ -52,11 +52,6 @@ func (t *table) getFirstKey(pageIndex int) *key {
 	return (*key)(t.data[pageIndex*pageBytes+firstKeyOffset:])
 }
 
-func (t *table) readFirstKey(pageIndex int) (*key, error) {
-	_, err := t.readPage(pageIndex)
-	return t.getFirstKey(pageIndex), err
-}
-
 func (t *table) readPage(pageIndex int) ([]byte, error) {
 	page := t.data[pageIndex*pageBytes:][:pageBytes]
 	if binary.LittleEndian.Uint32(page) != computeChecksum(page, t.checksumSeed, pageIndex) {

@@ -12,7 +12,7 @@ import (
 )
 
 // maxScannedRemovals is the number of consecutive spent outputs after which a search is faster than a scan.
-const maxScannedRemovals = 64
+const maxScannedRemovals = 16
 
 // layer is the difference between the unspent outputs at block and those that the layers before it add up to.
 type layer struct {
@@ -90,8 +90,6 @@ func (v *version) listKeys(script tag, cursor bitcoin.OutputCursor, count int) (
 type outputScan struct {
 	iterators, trials []iterator
 	end               key
-	// lastPages has, for each iterator, a page that the next unspent output does not follow.
-	lastPages []int
 }
 
 // dropFinishedIterators reports whether an iterator remains.
@@ -126,55 +124,36 @@ func (s *outputScan) consumeLowestKey() (_ key, isUnspent bool, _ error) {
 	return consumed, signSum == 1, nil
 }
 
-// skipSpentOutputs moves to within two pages of the next unspent output. The totals count the unspent outputs between
-// any two keys, so an exponential search and a bisection pass any number of spent ones that no merge has removed yet.
+// skipSpentOutputs moves to within a page of the next unspent output. The totals count the unspent outputs between any
+// two keys, so an exponential search passes any number of spent ones that no merge has removed yet.
 func (s *outputScan) skipSpentOutputs() error {
-	for pageStep, isPassed := 4, true; isPassed; pageStep *= 8 {
-		if !s.dropFinishedIterators() {
-			return nil
-		}
-		pivot, err := s.selectDistantPivot(pageStep)
-		if err == nil {
-			isPassed, err = s.tryMove(pivot)
-		}
+	for pageStep, isGrowing := 1, true; pageStep > 0 && s.dropFinishedIterators(); {
+		pivot, err := s.selectPivot(pageStep)
 		if err != nil {
 			return err
 		}
-	}
-	for {
-		pivot, err := s.selectMiddlePivot()
-		if err == nil && pivot != nil {
-			_, err = s.tryMove(pivot)
+		s.trials = append(s.trials[:0], s.iterators...)
+		var unspentCount uint64
+		for index := range s.trials {
+			if err := s.trials[index].seekForward(pivot); err != nil {
+				return err
+			}
+			unspentCount += s.trials[index].preceding.count - s.iterators[index].preceding.count
 		}
-		if err != nil || pivot == nil {
-			return err
+		if unspentCount != 0 {
+			pageStep, isGrowing = pageStep/2, false
+			continue
 		}
-	}
-}
-
-// tryMove moves to pivot unless that would pass an unspent output, in which case it sets s.lastPages.
-func (s *outputScan) tryMove(pivot *key) (isMoved bool, _ error) {
-	s.trials = append(s.trials[:0], s.iterators...)
-	var unspentCount uint64
-	for index := range s.trials {
-		if err := s.trials[index].seekForward(pivot); err != nil {
-			return false, err
-		}
-		unspentCount += s.trials[index].preceding.count - s.iterators[index].preceding.count
-	}
-	if unspentCount == 0 {
 		s.iterators, s.trials = s.trials, s.iterators
-		return true, nil
+		if isGrowing {
+			pageStep *= 4
+		}
 	}
-	s.lastPages = s.lastPages[:0]
-	for index := range s.trials {
-		s.lastPages = append(s.lastPages, s.trials[index].pageIndex)
-	}
-	return false, nil
+	return nil
 }
 
-// selectDistantPivot returns the highest key, up to s.end, that moves no iterator by more than pageStep pages.
-func (s *outputScan) selectDistantPivot(pageStep int) (*key, error) {
+// selectPivot returns the highest key, up to s.end, that moves no iterator by more than pageStep pages.
+func (s *outputScan) selectPivot(pageStep int) (*key, error) {
 	pivot := &s.end
 	var limiting *iterator
 	for index := range s.iterators {
@@ -187,20 +166,6 @@ func (s *outputScan) selectDistantPivot(pageStep int) (*key, error) {
 	if limiting == nil {
 		return pivot, nil
 	}
-	return limiting.table.readFirstKey(limiting.pageIndex + pageStep)
-}
-
-// selectMiddlePivot halves the most pages that remain in any layer. It returns nil if few remain in each.
-func (s *outputScan) selectMiddlePivot() (*key, error) {
-	var widest *iterator
-	pageCount := 1
-	for index, lastPage := range s.lastPages {
-		if position := &s.iterators[index]; lastPage-position.pageIndex > pageCount {
-			widest, pageCount = position, lastPage-position.pageIndex
-		}
-	}
-	if widest == nil {
-		return nil, nil
-	}
-	return widest.table.readFirstKey(widest.pageIndex + pageCount/2)
+	_, err := limiting.table.readPage(limiting.pageIndex + pageStep) // A damaged pivot could prevent progress.
+	return pivot, err
 }
