@@ -19,7 +19,7 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | The block that carries a seed records the leaders whose terms ended early | The same |
 | Work is priced for each opcode | [Opcode prices](opcode-prices.md) |
 | A payload carries sender hints, and correct ones lower its work | [Hints in the payload](hints-in-payload.md) |
-| `getBalance`, `listOutputs` and `getSpender` | To be measured against an index of registered scripts |
+| `getBalance`, `listOutputs` and `getSpender` | [Script index](script-index.md) |
 
 | Contract version 4 | Design |
 |---|---|

@@ -7,18 +7,22 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/replay"
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
@@ -143,6 +147,19 @@ func (d *runningDevnet) waitForReconciliation(expected string) {
 	})
 }
 
+// requireScriptIndex checks the index that node has built from the old release's data: the payout of released is among the payee's outputs.
+func requireScriptIndex(t *testing.T, node *client.Client, released pinapi.Outpoint) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		id := bitcoin.NewOutputID(wire.OutPoint{Hash: bitcoin.FromDisplayOrder(released.Txid), Index: released.Vout})
+		answer, err := node.GetSpender(t.Context(), common.Hash(id), pinapi.AtLatest())
+		require.NoError(collect, err)
+		require.NotNil(collect, answer.Spender)
+		page, err := node.ListOutputs(t.Context(), payeeAddress, nil, pinapi.MaxListedOutputs, pinapi.AtLatest())
+		require.NoError(collect, err)
+		require.True(collect, slices.ContainsFunc(page.Outputs, func(output pinapi.ListedOutput) bool { return output.Txid == answer.Spender.Txid }))
+	}, waitTimeout, pollInterval)
+}
+
 // checkUpgrade follows the steps of CHANGELOG.md on the devnet in archivePath.
 func checkUpgrade(t *testing.T, archivePath string) {
 	runInParallel(t)
@@ -178,6 +195,7 @@ func checkUpgrade(t *testing.T, archivePath string) {
 		node := devnet.dialValidator(index)
 		waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.SuperfinalHeight >= receipt.BlockNumber.Uint64() })
 		recorded.requireReceipts(t, node)
+		requireScriptIndex(t, node, parseOutpoint(t, outpoint))
 	}
 	require.Contains(t, devnet.runCommand("verify"), "agrees with the external chain")
 
