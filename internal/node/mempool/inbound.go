@@ -2,13 +2,10 @@ package mempool
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
-	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -66,25 +63,10 @@ func (p *Pool) NewOutbidTest() func(raw []byte) bool {
 		return func([]byte) bool { return false }
 	}
 	medianTip, baseFee := p.congestion.findTip(2), p.head.Load().nextBaseFee
-	return func(raw []byte) bool { return peekTip(raw, baseFee) > medianTip }
-}
-
-// peekTip reads the tip cap of raw, or its gas price less baseFee, without decoding it. The result is not positive for a malformed encoding.
-func peekTip(raw []byte, baseFee int64) int64 {
-	// The price follows the nonce, and in a typed transaction also the chain ID.
-	skippedFieldCount := 1
-	if len(raw) > 0 && raw[0] < 0x80 {
-		if raw[0] != types.AccessListTxType {
-			baseFee = 0
-		}
-		raw, skippedFieldCount = raw[1:], 2
+	return func(raw []byte) bool {
+		offered, _ := peekOffer(raw)
+		return offered.getTip(baseFee) > medianTip
 	}
-	fields, _, _ := rlp.SplitList(raw)
-	for range skippedFieldCount {
-		_, fields, _ = rlp.SplitString(fields)
-	}
-	price, _, _ := rlp.SplitUint64(fields)
-	return int64(min(price, math.MaxInt64)) - baseFee
 }
 
 // AdmitReceived adds those of batch that may become executable, as far as their peers' quotas allow. A refusal gets no

@@ -3,37 +3,9 @@ package mempool
 import (
 	"cmp"
 	"math"
-	"math/big"
 
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 )
-
-// offer is what a transaction bids and asks for. It needs no sender recovery.
-type offer struct {
-	// feeCap and tipCap are in wei, limited to math.MaxInt64.
-	feeCap, tipCap int64
-	gasLimit       uint64
-	byteCount      int
-	class          callClass
-}
-
-func newOffer(transaction *types.Transaction) offer {
-	return offer{
-		feeCap: ClampFee(transaction.GasFeeCap()), tipCap: ClampFee(transaction.GasTipCap()),
-		gasLimit: transaction.Gas(), byteCount: int(transaction.Size()), class: classifyCall(transaction),
-	}
-}
-
-// ClampFee limits fee to math.MaxInt64.
-func ClampFee(fee *big.Int) int64 {
-	if !fee.IsInt64() {
-		return math.MaxInt64
-	}
-	return fee.Int64()
-}
-
-func (o *offer) getTip(baseFee int64) int64 { return min(o.tipCap, o.feeCap-baseFee) }
 
 // nonceChain iterates over the entries of one sender that can execute one after the other.
 type nonceChain struct {

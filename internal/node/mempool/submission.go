@@ -9,12 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
-	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/keccak"
 )
 
 // Submission reports the outcome of a transaction that this node accepted from a client.
@@ -74,7 +72,7 @@ func (p *Pool) Submit(client Client, raw []byte) (*Submission, error) {
 	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
 		return submission, err
 	}
-	submission = newSubmission(crypto.Keccak256Hash(raw))
+	submission = newSubmission(keccak.ComputeHash(raw))
 	switch _, isExecuted, lookupErr := p.environment.Chain.GetTransactionLocation(submission.hash); {
 	case errors.Is(lookupErr, gaps.ErrMissing) && isRetryable:
 		return nil, err
@@ -112,16 +110,12 @@ func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submissio
 
 // checkUnrecovered applies the checks that need no sender, and returns the effective tip.
 func (p *Pool) checkUnrecovered(client Client, raw []byte) (tip int64, err error) {
-	var unsigned types.Transaction
-	if err := unsigned.UnmarshalBinary(raw); err != nil {
-		return 0, errkind.Invalidf("decode transaction: %w", err)
-	}
-	offered := newOffer(&unsigned)
+	offered, nonce := peekOffer(raw)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	tip = offered.getTip(p.head.Load().nextBaseFee)
 	if tip < 0 || p.table.findEncoding(raw) != nil { // The former is refused for its fee cap.
 		return tip, nil
 	}
-	return tip, p.checkCongestion(newRequest(client, &offered, unsigned.Nonce()), &offered, tip)
+	return tip, p.checkCongestion(newRequest(client, &offered, nonce), &offered, tip)
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -78,7 +79,7 @@ func appendEscapedRune(encoding []byte, character rune) []byte {
 	return utf8.AppendRune(encoding, character)
 }
 
-// encodeValue is json.Marshal, which would scan an encoded value again, and copy a hex string three times.
+// encodeValue is json.Marshal, which would scan an encoded value again, and copy an encoded string up to three times.
 func encodeValue(value any) (json.RawMessage, error) {
 	switch value := value.(type) {
 	case json.RawMessage:
@@ -86,6 +87,9 @@ func encodeValue(value any) (json.RawMessage, error) {
 	case hexutil.Bytes:
 		encoding := append(make([]byte, 0, len(`"0x"`)+hex.EncodedLen(len(value))), `"0x`...)
 		return append(hex.AppendEncode(encoding, value), '"'), nil
+	case []byte:
+		encoding := append(make([]byte, 0, len(`""`)+base64.StdEncoding.EncodedLen(len(value))), '"')
+		return append(base64.StdEncoding.AppendEncode(encoding, value), '"'), nil
 	default:
 		return json.Marshal(value)
 	}

@@ -2,62 +2,46 @@ package jsonrpc
 
 import (
 	"bufio"
-	"net"
-	"net/http"
 	"sync"
 )
 
 var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkBytes) }}
 
-// coalescingHijacker gives peer to a WebSocket upgrader.
-type coalescingHijacker struct {
-	http.ResponseWriter
-	peer *coalescingConn
-}
+type unbufferedWriter struct{ *connection }
 
-func (h coalescingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	_, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
-	return h.peer, buffers, err
-}
+func (w unbufferedWriter) Write(data []byte) (int, error) { return w.writeChunks(data) }
 
-// coalescingConn joins the writes between bufferWrites and flushWrites into few system calls. Control frames
-// are written concurrently with those two methods.
-type coalescingConn struct {
-	*connection
-	mutex sync.Mutex
-	// buffer is nil in an idle connection, and if the budget has no memory for it.
-	buffer *bufio.Writer
-}
-
-func (c *coalescingConn) bufferWrites() {
+// bufferWrites joins the writes until flushWrites into few system calls. A WebSocket's control frames are written
+// concurrently with both methods.
+func (c *connection) bufferWrites() {
 	if !c.addRequestBytes(writeChunkBytes + frameBufferBytes) {
 		return
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.buffer = writeBuffers.Get().(*bufio.Writer)
-	c.buffer.Reset(c.connection)
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.writeBuffer = writeBuffers.Get().(*bufio.Writer)
+	c.writeBuffer.Reset(unbufferedWriter{c})
 }
 
-func (c *coalescingConn) Write(data []byte) (int, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.buffer == nil {
-		return c.connection.Write(data)
+func (c *connection) Write(data []byte) (int, error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.writeBuffer == nil {
+		return c.writeChunks(data)
 	}
-	return c.buffer.Write(data)
+	return c.writeBuffer.Write(data)
 }
 
-func (c *coalescingConn) flushWrites() error {
+func (c *connection) flushWrites() error {
 	defer c.addRequestBytes(-writeChunkBytes - frameBufferBytes)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.buffer == nil {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.writeBuffer == nil {
 		return nil
 	}
-	err := c.buffer.Flush()
-	c.buffer.Reset(nil)
-	writeBuffers.Put(c.buffer)
-	c.buffer = nil
+	err := c.writeBuffer.Flush()
+	c.writeBuffer.Reset(nil)
+	writeBuffers.Put(c.writeBuffer)
+	c.writeBuffer = nil
 	return err
 }

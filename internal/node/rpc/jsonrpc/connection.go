@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,6 +65,10 @@ type connection struct {
 	// isHeaderRead, hasReadTimedOut and requestBytes describe the current HTTP request. requestBytes excludes its body.
 	isHeaderRead, hasReadTimedOut atomic.Bool
 	requestBytes                  atomic.Int64
+
+	writeMutex sync.Mutex
+	// writeBuffer is nil except after bufferWrites, and if the budget has no memory for it.
+	writeBuffer *bufio.Writer
 }
 
 type connectionKey struct{}
@@ -113,8 +119,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// Write fails if the client stops reading, however large data is.
-func (c *connection) Write(data []byte) (writtenBytes int, err error) {
+// writeChunks fails if the client stops reading, however large data is.
+func (c *connection) writeChunks(data []byte) (writtenBytes int, err error) {
 	c.lease.SetIdle(true)
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		if !c.chargeTransfer(len(chunk), sentByteCost) {

@@ -49,8 +49,20 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		m.beginReply(byteCount)
 		writer.Header().Set("Content-Type", contentTypes[0])
 		writer.Header().Set("Content-Length", strconv.Itoa(byteCount))
-		_, _ = reply.WriteTo(writer) // A failed write has closed the connection.
+		writeReply(writer, peer, reply)
 	}
+}
+
+// writeReply sends a receipt proof in one system call, where net/http would need two. A failed write has closed the connection.
+func writeReply(writer http.ResponseWriter, peer *connection, reply net.Buffers) {
+	if countBytes(reply) > smallMessageBytes {
+		_, _ = reply.WriteTo(writer)
+		return
+	}
+	peer.bufferWrites()
+	_, _ = reply.WriteTo(writer)
+	_ = http.NewResponseController(writer).Flush()
+	_ = peer.flushWrites()
 }
 
 func (m *message) answerBody(body io.Reader) (net.Buffers, error) {

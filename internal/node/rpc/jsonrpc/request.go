@@ -89,13 +89,7 @@ func (s *Server) decodeRequest(text []byte) request {
 }
 
 func (s *Server) decodeCall(text []byte) (decoded call) {
-	var envelope struct {
-		Version    string            `json:"jsonrpc"`
-		ID         json.RawMessage   `json:"id"`
-		Method     string            `json:"method"`
-		Parameters []json.RawMessage `json:"params"`
-	}
-	err := json.Unmarshal(text, &envelope)
+	envelope, err := decodeEnvelope(text)
 	mistyped, isMistyped := errors.AsType[*json.UnmarshalTypeError](err)
 	id := envelope.ID
 	switch {

@@ -28,7 +28,7 @@ var upgrader = websocket.Upgrader{
 // webSocket has one reader, a goroutine for each message in progress, and one writer while it has queued replies.
 type webSocket struct {
 	server *Server
-	peer   *coalescingConn
+	peer   *connection
 	frames *websocket.Conn
 	// ctx ends when the connection is closed.
 	ctx    context.Context
@@ -55,8 +55,8 @@ type queuedReply struct {
 
 // ServeWebSocket upgrades a request from Serve, and answers its messages. The caller must check the origin.
 func (s *Server) ServeWebSocket(writer http.ResponseWriter, request *http.Request) {
-	peer := &coalescingConn{connection: getConnection(request)}
-	frames, err := upgrader.Upgrade(coalescingHijacker{writer, peer}, request, nil)
+	peer := getConnection(request)
+	frames, err := upgrader.Upgrade(writer, request, nil)
 	if err != nil {
 		return // Upgrade has replied.
 	}
@@ -114,7 +114,10 @@ func (w *webSocket) receiveMessage() bool {
 		return false
 	}
 	if !m.isRefused {
-		go w.answerMessage(m, &text, nil)
+		go func() {
+			growStack(0)
+			w.answerMessage(m, &text, nil)
+		}()
 		return true
 	}
 	// A refusal gets no goroutine, and delays the next message until it is written.
@@ -125,6 +128,15 @@ func (w *webSocket) receiveMessage() bool {
 	case <-w.ctx.Done():
 	}
 	return true
+}
+
+// growStack makes the runtime allocate the stack that a submission needs while there is only one frame to copy.
+// Growing it twice within the decoders takes about 20 µs. The parameter keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [4 << 10]byte
+	return frame[index]
 }
 
 // answerMessage queues the reply with written, or closes the connection.
