@@ -1,42 +1,81 @@
 package mempool
 
-// Client identifies the source of a submission by two comparable keys. The zero value stands for all callers without one.
-type Client struct{ Address, Connection any }
+import "container/list"
 
-// clientTally counts what clients hold of a resource, first by address and then by connection. The zero value is ready.
-type clientTally struct {
-	byAddress map[any]*addressTally
+// Client is the source of a submission. The zero value stands for all callers without one.
+type Client struct {
+	// Address and Connection are comparable keys.
+	Address, Connection any
+	// Canceled is closed once the client no longer waits for the result. It may be nil.
+	Canceled <-chan struct{}
 }
 
-type addressTally struct {
-	amount       int
-	byConnection map[any]int
+// turnQueue is a node of a tree whose levels are all clients, an address and a connection. The children of a node take
+// turns, and a connection serves its values in order of arrival. The zero value is an empty root.
+type turnQueue struct {
+	parent *turnQueue
+	key    any
+	// turn is the element of this node in the turns of parent.
+	turn *list.Element
+	// turns has the non-empty children, or the values of a connection.
+	turns      list.List
+	childByKey map[any]*turnQueue
+	valueCount int
 }
 
-// addAmount changes the amount of client, which must not become negative.
-func (t *clientTally) addAmount(client Client, amount int) {
-	if t.byAddress == nil {
-		t.byAddress = make(map[any]*addressTally)
+// turnEntry locates a value in a turnQueue.
+type turnEntry struct {
+	connection *turnQueue
+	element    *list.Element
+}
+
+func (q *turnQueue) ensureChild(key any) *turnQueue {
+	child := q.childByKey[key]
+	if child == nil {
+		if q.childByKey == nil {
+			q.childByKey = make(map[any]*turnQueue)
+		}
+		child = &turnQueue{parent: q, key: key}
+		child.turn, q.childByKey[key] = q.turns.PushBack(child), child
 	}
-	address := t.byAddress[client.Address]
-	if address == nil {
-		address = &addressTally{byConnection: make(map[any]int)}
-		t.byAddress[client.Address] = address
+	return child
+}
+
+// addValue must be called on the root.
+func (q *turnQueue) addValue(client Client, value any) turnEntry {
+	connection := q.ensureChild(client.Address).ensureChild(client.Connection)
+	for node := connection; node != nil; node = node.parent {
+		node.valueCount++
 	}
-	if address.byConnection[client.Connection] += amount; address.byConnection[client.Connection] == 0 {
-		delete(address.byConnection, client.Connection)
-	}
-	if address.amount += amount; address.amount == 0 {
-		delete(t.byAddress, client.Address)
+	return turnEntry{connection, connection.turns.PushBack(value)}
+}
+
+// advanceTurn returns the next value of a non-empty root, without removing it. Its connection and address then go last.
+func (q *turnQueue) advanceTurn() any {
+	address := q.turns.Front().Value.(*turnQueue)
+	connection := address.turns.Front().Value.(*turnQueue)
+	q.turns.MoveToBack(address.turn)
+	address.turns.MoveToBack(connection.turn)
+	return connection.turns.Front().Value
+}
+
+func (e turnEntry) removeValue() {
+	e.connection.turns.Remove(e.element)
+	for node := e.connection; node != nil; node = node.parent {
+		if node.valueCount--; node.valueCount == 0 && node.parent != nil {
+			node.parent.turns.Remove(node.turn)
+			delete(node.parent.childByKey, node.key)
+		}
 	}
 }
 
-// isWithinShare reports whether the address or the connection of client holds at most its equal share of capacity.
-func (t *clientTally) isWithinShare(client Client, capacity int) bool {
-	address := t.byAddress[client.Address]
-	if address == nil {
-		return true
+// hasFullShare reports whether both the address and the connection of e hold at least an equal share of the values.
+// That is true for some entry of every non-empty tree.
+func (e turnEntry) hasFullShare() bool {
+	for node := e.connection; node.parent != nil; node = node.parent {
+		if node.valueCount*node.parent.turns.Len() < node.parent.valueCount {
+			return false
+		}
 	}
-	share := capacity / len(t.byAddress)
-	return address.amount <= share || address.byConnection[client.Connection] <= share/len(address.byConnection)
+	return true
 }

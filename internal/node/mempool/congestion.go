@@ -93,18 +93,14 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
-// IsCongested reports whether a recent block was full.
-func (p *Pool) IsCongested() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.congestion.hasFullBlock()
-}
+// IsCongested implements Load.
+func (p *Pool) IsCongested() bool { return p.isCongested.Load() }
 
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
-	if !c.hasFullBlock() || p.local.count == 0 {
+	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || p.local.count == 0 {
 		return
 	}
 	c.refusedTips, c.isHeavy, c.isRepetition = make(map[int]int64), make(map[common.Address]bool), make(map[request]bool)

@@ -11,6 +11,9 @@ import (
 // maxTrackedPayloads bounds the proposals, and separately the finalized payloads, that await execution.
 const maxTrackedPayloads = 64
 
+// maxUnexecutedBlocks is the number of finalized blocks that may await execution without forming a backlog.
+const maxUnexecutedBlocks = 1
+
 // payloadTracker holds the payloads above the executed height, in order of arrival.
 type payloadTracker struct {
 	proposals, finalized            []*protocol.SealedPayload
@@ -38,6 +41,12 @@ func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
 	p.payloads.finalized = append(p.payloads.finalized, payload)
 	p.payloads.finalizedHeight = max(p.payloads.finalizedHeight, payload.Height)
 	p.payloads.prunePayloads()
+	p.backlogHeight.Store(uint64(max(payload.Height, maxUnexecutedBlocks) - maxUnexecutedBlocks))
+}
+
+// HasBacklog implements Load.
+func (p *Pool) HasBacklog() bool {
+	return uint64(p.environment.Chain.Head().Load().Height()) < p.backlogHeight.Load()
 }
 
 func (p *Pool) markOrdered(payload *protocol.SealedPayload) {

@@ -1,7 +1,9 @@
 package mempool
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,98 +11,180 @@ import (
 )
 
 const (
+	// While blocks are full, the queue holds what it serves in maxRecoveryDelay.
 	maxRecoveryDelay    = 250 * time.Millisecond
 	maxQueuedRecoveries = 4096
+	// backlogQueueLength replaces maxQueuedRecoveries during a backlog, for each core, if that is less.
+	backlogQueueLength = 1024
+	// backlogPollInterval is the period at which submissions that yield to execution check whether they may continue.
+	backlogPollInterval = 10 * time.Millisecond
 )
 
-var errRecoveryQueueFull = fmt.Errorf("%w: too many transactions wait for validation, and this client exceeds its share of them; retry later", ErrOverloaded)
+var (
+	errRecoveryQueueFull = fmt.Errorf("%w: too many transactions wait for validation, and this client exceeds its share of them; raise maxPriorityFeePerGas or retry later", ErrOverloaded)
+	errClientCanceled    = fmt.Errorf("%w: the request ended while the transaction waited for validation", ErrOverloaded)
+)
 
-// RecoveryQueue bounds the submissions that wait for sender recovery by their number. While blocks are full it also bounds the
-// delay that those with at least a submission's tip cause. Tips are not yet known to be funded, so it refuses no client within
-// its equal share. It is safe for concurrent use.
+// Load is what a RecoveryQueue reads of the chain. No method may block.
+type Load interface {
+	// IsCongested reports whether a recent block was full.
+	IsCongested() bool
+	// HasBacklog reports whether finalized transactions wait for the execution of earlier ones.
+	HasBacklog() bool
+}
+
+// RecoveryQueue holds the submissions that wait for sender recovery, which is the first costly step of a transaction. It is
+// safe for concurrent use.
+//
+// Go has no priorities, so the queue gives execution its CPU time first: a pacer slows it down during a backlog.
+// The excess of an overload then waits here, where it costs least. Like a block, the queue serves half by tip and half to
+// clients in turn. Tips are not yet known to be funded, so it refuses only a client with at least an equal share of the
+// queue, and then the lowest tip of those.
 type RecoveryQueue struct {
-	decode      func(raw []byte) (*execution.Transaction, error)
-	getTime     func() time.Time
-	isCongested func() bool
+	decode func(raw []byte) (*execution.Transaction, error)
+	load   Load
+	// backlogCapacity is the capacity during a backlog.
+	backlogCapacity int
 
-	mutex         sync.Mutex
-	count         int
-	countByTip    map[int64]int
-	countByClient clientTally
-	// serviceTime is the mean time for each result, and progressAt the time of the last one.
-	serviceTime time.Duration
+	mutex           sync.Mutex
+	freeWorkerCount int
+	pacer           pacer
+	isPollScheduled bool
+	// byTip has the waiters with the best one last, and byTurn has them by client.
+	byTip        []*recovery
+	byTurn       turnQueue
+	lastSequence uint64
+	isTurnNext   bool
 	// busySince is the last time that the queue was empty.
-	progressAt, busySince time.Time
+	busySince time.Time
 }
 
 // recovery is a submission in a RecoveryQueue.
 type recovery struct {
-	client Client
-	tip    int64
+	tip      int64
+	sequence uint64
+	turn     turnEntry
+	// result gets nil for a worker, or the refusal. isComplete is then set.
+	isComplete bool
+	result     chan error
 }
 
-// NewRecoveryQueue returns a queue in front of decode, which blocks while all of its workers are busy.
-// isCongested is Pool.IsCongested.
-func NewRecoveryQueue(getTime func() time.Time, isCongested func() bool, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
-	return &RecoveryQueue{getTime: getTime, isCongested: isCongested, decode: decode, countByTip: make(map[int64]int)}
+func compareRecoveries(a, b *recovery) int {
+	return cmp.Or(cmp.Compare(a.tip, b.tip), cmp.Compare(b.sequence, a.sequence))
+}
+
+// NewRecoveryQueue returns a queue that runs decode on at most half of coreCount.
+func NewRecoveryQueue(coreCount int, load Load, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
+	return &RecoveryQueue{
+		decode: decode, load: load, freeWorkerCount: max(coreCount/2, 1),
+		backlogCapacity: backlogQueueLength * coreCount, pacer: pacer{minRate: float64(minPacedRate * coreCount)},
+	}
 }
 
 // DecodeSubmitted implements Environment.DecodeSubmitted.
 func (q *RecoveryQueue) DecodeSubmitted(client Client, raw []byte, tip int64) (*execution.Transaction, error) {
-	queued := recovery{client, tip}
-	if !q.enterQueue(queued) {
-		return nil, errRecoveryQueueFull
+	if waiter := q.enterQueue(client, tip); waiter != nil {
+		var err error
+		select {
+		case err = <-waiter.result:
+		case <-client.Canceled:
+			q.cancelWaiter(waiter)
+			err = <-waiter.result
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	defer q.leaveQueue(queued)
+	defer q.releaseWorker()
 	return q.decode(raw)
 }
 
-// enterQueue admits a burst that finds the queue empty, whatever its delay.
-func (q *RecoveryQueue) enterQueue(queued recovery) (isAdmitted bool) {
-	isCongested := q.isCongested()
+// enterQueue returns nil if the caller has got a worker at once.
+func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := q.getTime()
-	if q.count == 0 {
-		q.progressAt, q.busySince = now, now
+	if len(q.byTip) == 0 {
+		if q.acquireWorker() {
+			return nil
+		}
+		q.busySince = time.Now()
 	}
-	isFull, capacity := q.count >= maxQueuedRecoveries, maxQueuedRecoveries
-	if isCongested {
-		isFull = isFull || now.Sub(q.busySince) > maxRecoveryDelay && q.exceedsDelay(queued.tip)
-		capacity = min(int(maxRecoveryDelay/max(q.serviceTime, 1)), capacity)
+	q.lastSequence++
+	waiter := &recovery{tip: tip, sequence: q.lastSequence, result: make(chan error, 1)}
+	waiter.turn = q.byTurn.addValue(client, waiter)
+	index, _ := slices.BinarySearchFunc(q.byTip, waiter, compareRecoveries)
+	q.byTip = slices.Insert(q.byTip, index, waiter)
+	if len(q.byTip) > q.computeCapacity() {
+		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.hasFullShare() })], errRecoveryQueueFull)
 	}
-	q.addCount(queued, 1)
-	if isFull && !q.countByClient.isWithinShare(queued.client, capacity) {
-		q.addCount(queued, -1)
+	return waiter
+}
+
+// computeCapacity lets a burst that finds the queue empty exceed maxRecoveryDelay.
+func (q *RecoveryQueue) computeCapacity() int {
+	capacity := maxQueuedRecoveries
+	if q.load.HasBacklog() {
+		capacity = min(capacity, q.backlogCapacity)
+	}
+	if q.load.IsCongested() && time.Since(q.busySince) > maxRecoveryDelay {
+		capacity = min(capacity, int(q.pacer.getRate()*maxRecoveryDelay.Seconds()))
+	}
+	return capacity
+}
+
+// acquireWorker schedules a poll if only the pacer keeps it from succeeding.
+func (q *RecoveryQueue) acquireWorker() (isAcquired bool) {
+	if q.freeWorkerCount == 0 {
 		return false
 	}
-	return true
-}
-
-func (q *RecoveryQueue) addCount(queued recovery, count int) {
-	q.count += count
-	q.countByClient.addAmount(queued.client, count)
-	if q.countByTip[queued.tip] += count; q.countByTip[queued.tip] == 0 {
-		delete(q.countByTip, queued.tip)
+	if q.pacer.takeToken(time.Now(), q.load.HasBacklog()) {
+		q.freeWorkerCount--
+		return true
 	}
-}
-
-func (q *RecoveryQueue) exceedsDelay(tip int64) bool {
-	aheadCount := 0
-	for queuedTip, count := range q.countByTip {
-		if queuedTip >= tip {
-			aheadCount += count
-		}
+	if !q.isPollScheduled {
+		q.isPollScheduled = true
+		time.AfterFunc(backlogPollInterval, q.pollBacklog)
 	}
-	return time.Duration(aheadCount)*q.serviceTime > maxRecoveryDelay
+	return false
 }
 
-func (q *RecoveryQueue) leaveQueue(queued recovery) {
+func (q *RecoveryQueue) pollBacklog() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	now := q.getTime()
-	// The time constant spans several time slices of the scheduler.
-	q.serviceTime += (now.Sub(q.progressAt) - q.serviceTime) / (maxQueuedRecoveries / 8)
-	q.progressAt = now
-	q.addCount(queued, -1)
+	q.isPollScheduled = false
+	q.startWaiters()
+}
+
+func (q *RecoveryQueue) releaseWorker() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.freeWorkerCount++
+	q.startWaiters()
+}
+
+func (q *RecoveryQueue) startWaiters() {
+	for len(q.byTip) > 0 && q.acquireWorker() {
+		next := q.byTip[len(q.byTip)-1]
+		if q.isTurnNext {
+			next = q.byTurn.advanceTurn().(*recovery)
+		}
+		q.isTurnNext = !q.isTurnNext
+		q.completeWaiter(next, nil)
+	}
+}
+
+func (q *RecoveryQueue) cancelWaiter(waiter *recovery) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !waiter.isComplete {
+		q.completeWaiter(waiter, errClientCanceled)
+	}
+}
+
+func (q *RecoveryQueue) completeWaiter(waiter *recovery, result error) {
+	index, _ := slices.BinarySearchFunc(q.byTip, waiter, compareRecoveries)
+	q.byTip = slices.Delete(q.byTip, index, index+1)
+	waiter.turn.removeValue()
+	waiter.isComplete = true
+	waiter.result <- result
 }

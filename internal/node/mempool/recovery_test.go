@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,22 +14,78 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 )
 
-func TestSlowRecoveryRefusesAllButHigherTips(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		results := time.Tick(time.Millisecond)
-		queue := NewRecoveryQueue(time.Now, func() bool { return true }, func([]byte) (*execution.Transaction, error) {
-			<-results
-			return new(execution.Transaction), nil
-		})
-		var clients sync.WaitGroup
-		defer clients.Wait()
-		for range 8000 {
-			clients.Go(func() { _, _ = queue.DecodeSubmitted(Client{}, nil, 1) })
-			time.Sleep(time.Millisecond / 2)
+type fakeLoad struct{ isCongested, hasBacklog atomic.Bool }
+
+func (l *fakeLoad) IsCongested() bool { return l.isCongested.Load() }
+func (l *fakeLoad) HasBacklog() bool  { return l.hasBacklog.Load() }
+
+// testQueue has one core. It must be used in a synctest bubble.
+type testQueue struct {
+	*RecoveryQueue
+	fakeLoad
+	clients     sync.WaitGroup
+	decodeCount atomic.Int64
+}
+
+// newTestQueue returns a queue whose recoveries each call waitForResult.
+func newTestQueue(isCongested bool, waitForResult func()) *testQueue {
+	q := new(testQueue)
+	q.isCongested.Store(isCongested)
+	q.RecoveryQueue = NewRecoveryQueue(1, &q.fakeLoad, func([]byte) (*execution.Transaction, error) {
+		waitForResult()
+		q.decodeCount.Add(1)
+		return new(execution.Transaction), nil
+	})
+	return q
+}
+
+func sleepMillisecond() { time.Sleep(time.Millisecond) }
+
+func (q *testQueue) startSubmission(client Client, tip int64, refusalCount *atomic.Int64) {
+	q.clients.Go(func() {
+		if _, err := q.DecodeSubmitted(client, nil, tip); errors.Is(err, ErrOverloaded) {
+			refusalCount.Add(1)
 		}
+	})
+}
+
+// offerLoad returns the number of recoveries during duration.
+func (q *testQueue) offerLoad(interval, duration time.Duration, refusalCount *atomic.Int64) int64 {
+	startCount := q.decodeCount.Load()
+	for range duration / interval {
+		q.startSubmission(Client{}, 1, refusalCount)
+		time.Sleep(interval)
+	}
+	return q.decodeCount.Load() - startCount
+}
+
+func (q *testQueue) measureDelay(t *testing.T, client Client, tip int64) time.Duration {
+	startTime := time.Now()
+	_, err := q.DecodeSubmitted(client, nil, tip)
+	require.NoError(t, err)
+	return time.Since(startTime)
+}
+
+func TestHigherTipAndLightClientOvertakeAFullQueue(t *testing.T) {
+	for _, isCongested := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := newTestQueue(isCongested, sleepMillisecond)
+			defer queue.clients.Wait()
+			var refusalCount atomic.Int64
+			queue.offerLoad(time.Millisecond/3, 3*time.Second, &refusalCount)
+			require.Positive(t, refusalCount.Load())
+			require.LessOrEqual(t, queue.measureDelay(t, Client{}, 2), 3*time.Millisecond)
+			require.LessOrEqual(t, queue.measureDelay(t, Client{Connection: "wallet"}, 0), 5*time.Millisecond)
+		})
+	}
+}
+
+func TestFullBlocksBoundTheDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTestQueue(true, sleepMillisecond)
+		queue.offerLoad(time.Millisecond/2, 4*time.Second, new(atomic.Int64))
 		startTime := time.Now()
-		_, err := queue.DecodeSubmitted(Client{}, nil, 2)
-		require.NoError(t, err)
+		queue.clients.Wait()
 		require.InEpsilon(t, maxRecoveryDelay, time.Since(startTime), 0.1)
 	})
 }
@@ -42,27 +99,18 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var walletRefusalCount, floodRefusalCount atomic.Int64
 			synctest.Test(t, func(*testing.T) {
-				results := time.Tick(time.Millisecond)
-				queue := NewRecoveryQueue(time.Now, func() bool { return true }, func([]byte) (*execution.Transaction, error) {
-					<-results
-					return new(execution.Transaction), nil
-				})
-				var clients sync.WaitGroup
+				queue := newTestQueue(true, sleepMillisecond)
 				submitTransaction := func(client Client, tip int64, refusalCount *atomic.Int64) {
-					clients.Go(func() {
-						if _, err := queue.DecodeSubmitted(client, nil, tip); errors.Is(err, ErrOverloaded) {
-							refusalCount.Add(1)
-						}
-					})
+					queue.startSubmission(client, tip, refusalCount)
 					time.Sleep(370 * time.Microsecond) // Arrivals seldom coincide with results.
 				}
 				for index := range walletCount * floodPerWallet {
-					submitTransaction(Client{flood.address, index % flood.connectionCount}, 2, &floodRefusalCount)
+					submitTransaction(Client{Address: flood.address, Connection: index % flood.connectionCount}, 2, &floodRefusalCount)
 					if (index+1)%floodPerWallet == 0 {
-						submitTransaction(Client{"127.0.0.1", "wallet"}, 1, &walletRefusalCount)
+						submitTransaction(Client{Address: "127.0.0.1", Connection: "wallet"}, 1, &walletRefusalCount)
 					}
 				}
-				clients.Wait()
+				queue.clients.Wait()
 			})
 			require.Positive(t, floodRefusalCount.Load())
 			require.Zero(t, walletRefusalCount.Load())
@@ -73,19 +121,11 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := make(chan struct{})
-		queue := NewRecoveryQueue(time.Now, func() bool { return false }, func([]byte) (*execution.Transaction, error) {
-			<-results
-			return new(execution.Transaction), nil
-		})
-		var clients sync.WaitGroup
+		queue := newTestQueue(false, func() { <-results })
 		var refusalCount atomic.Int64
 		submitTransactions := func(count int) {
 			for range count {
-				clients.Go(func() {
-					if _, err := queue.DecodeSubmitted(Client{}, nil, 1); err != nil {
-						refusalCount.Add(1)
-					}
-				})
+				queue.startSubmission(Client{}, 1, &refusalCount)
 			}
 			synctest.Wait()
 		}
@@ -93,9 +133,51 @@ func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
 		time.Sleep(time.Minute) // The machine stalls.
 		results <- struct{}{}
 		synctest.Wait()
-		submitTransactions(maxQueuedRecoveries/2 + 2)
+		submitTransactions(maxQueuedRecoveries/2 + 3) // One has finished, and one has the worker.
 		close(results)
-		clients.Wait()
+		queue.clients.Wait()
 		require.EqualValues(t, 1, refusalCount.Load())
+	})
+}
+
+func TestRecoveriesYieldToABacklogAndResumeGradually(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const offeredRate, interval = 2000, time.Second / 2000
+		queue := newTestQueue(false, func() {})
+		defer queue.clients.Wait()
+		var refusalCount atomic.Int64
+		require.EqualValues(t, 3*offeredRate, queue.offerLoad(interval, 3*time.Second, &refusalCount))
+
+		queue.hasBacklog.Store(true)
+		require.InEpsilon(t, offeredRate/10, queue.offerLoad(interval, time.Second/5, &refusalCount), 0.2)
+		queue.offerLoad(interval, 5*time.Second, &refusalCount)
+		require.InEpsilon(t, minPacedRate, queue.offerLoad(interval, time.Second, &refusalCount), 0.1)
+		require.LessOrEqual(t, queue.measureDelay(t, Client{}, 2), 3*time.Second/minPacedRate)
+
+		queue.hasBacklog.Store(false)
+		require.Less(t, queue.offerLoad(interval, time.Second/5, &refusalCount), int64(minPacedRate/2))
+		queue.offerLoad(interval, 4*time.Second, &refusalCount)
+		require.Zero(t, queue.measureDelay(t, Client{}, 1))
+	})
+}
+
+func TestCanceledSubmissionIsNotRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results, canceled := make(chan struct{}), make(chan struct{})
+		queue := newTestQueue(false, func() { <-results })
+		var refusalCount atomic.Int64
+		queue.startSubmission(Client{}, 1, &refusalCount)
+		synctest.Wait()
+		for index := range 10 {
+			queue.startSubmission(Client{Address: fmt.Sprint(index % 3), Connection: index % 2, Canceled: canceled}, int64(index), &refusalCount)
+		}
+		synctest.Wait()
+		close(canceled)
+		synctest.Wait()
+		close(results)
+		queue.clients.Wait()
+		require.EqualValues(t, 10, refusalCount.Load())
+		require.EqualValues(t, 1, queue.decodeCount.Load())
+		require.Empty(t, queue.byTurn.childByKey)
 	})
 }

@@ -64,7 +64,7 @@ func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time
 func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
 	priorHeight := s.config.Chain.Head().Load().Height()
 	address, connection := jsonrpc.GetClient(ctx).GetKeys()
-	submission, err := s.config.Pool.Submit(mempool.Client{Address: address, Connection: connection}, raw)
+	submission, err := s.config.Pool.Submit(mempool.Client{Address: address, Connection: connection, Canceled: ctx.Done()}, raw)
 	switch {
 	case errors.Is(err, execution.ErrStatePruned):
 		return nil, errkind.Unavailablef("%w", err)

@@ -46,11 +46,7 @@ type Service struct {
 // NewService returns a path with an empty pool. It opens channels, so it must precede mesh.Run.
 func NewService(config mempool.Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Service {
 	s := &Service{tickRequests: make(chan struct{}, 1), peerCores: newCoreLimit()}
-	clientCores := newCoreLimit()
-	recoveries := mempool.NewRecoveryQueue(config.Now, func() bool { return s.IsCongested() }, func(raw []byte) (decoded *execution.Transaction, err error) {
-		clientCores.runCall(func() { decoded, err = transactions.Decode(raw) })
-		return decoded, err
-	})
+	recoveries := mempool.NewRecoveryQueue(process.CountCores(), s, transactions.Decode)
 	s.LeaderPool = New(config, mempool.Environment{
 		Chain:               chain,
 		GetState:            func(height protocol.Height) (mempool.State, error) { return chain.GetState(height) },
