@@ -56,8 +56,10 @@ type endpoint struct {
 	sampledAt     latestTime
 	// freeHedgedAt is the last hedge without a token of a request that was late at this node.
 	freeHedgedAt latestTime
-	// refusedAt is the last overload refusal.
-	refusedAt latestTime
+	// refusedAt is the last overload refusal, and deliveredAt the last receipt.
+	refusedAt, deliveredAt latestTime
+	// overloadedAt is the last time that over two thirds of the nodes of a route with this node were refusing.
+	overloadedAt latestTime
 }
 
 func newEndpoint(index int, dial dialFunc, connectionCount int) *endpoint {
@@ -162,6 +164,12 @@ func (e *endpoint) runCall(ctx context.Context, call func(*Client) error) error 
 
 func isTimeout(err error) bool {
 	return errors.Is(err, context.DeadlineExceeded) || hasCode(err, pinapi.CodeReceiptTimeout)
+}
+
+// isInOverload reports whether delays at e result from an overload of the network. Avoiding slow nodes would then move
+// all traffic from one node to the next, which lags while the others are idle.
+func (e *endpoint) isInOverload(now time.Time) bool {
+	return e.overloadedAt.isAfter(now.Add(-estimateLifetime))
 }
 
 func (e *endpoint) suspend(duration time.Duration) {

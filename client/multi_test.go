@@ -282,3 +282,20 @@ func TestSendEndsWithAConfirmedErrorABadRouteOrClose(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadOfMostNodesSpreadsTheRequestsEvenly(t *testing.T) {
+	const nodeCount, seriesLength = 4, 400
+	for refusingCount, isEven := range map[int]bool{2: false, 3: true} {
+		runSimulation(t, nodeCount, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+			slow := network.client.endpoints[0]
+			network.nodes[0].behavior.Store(nodeBehavior{lag: 3 * baseLatency})
+			network.client.recordNodeLatency(slow, time.Minute)
+			for _, node := range network.client.endpoints[:refusingCount] {
+				network.client.recordRefusal(Route{}, node)
+			}
+			network.sendSeries(seriesLength, SendOptions{})
+			counts, _ := network.takeRequestCounts()
+			require.Equal(t, isEven, counts[0] > seriesLength/nodeCount/2, "requests by node: %v", counts)
+		})
+	}
+}

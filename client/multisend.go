@@ -244,9 +244,10 @@ func (s *send) startAttempt(node *endpoint) *attempt {
 		})
 		switch {
 		case a.err == nil:
+			node.deliveredAt.advanceTo(time.Now(), 0)
 		case errors.Is(context.Cause(ctx), errLagging):
 			a.err = errLagging
-			node.suspend(minSuspension)
+			s.client.suspendForDelay(node)
 		case ctx.Err() != nil:
 			a.err = context.Canceled
 		}
@@ -318,7 +319,7 @@ func (s *send) handlePrimaryError(failed *attempt) (hasNode bool) {
 func (s *send) handleOverloadRefusal(node, alternative *endpoint) {
 	m, q := s.client, s.queue
 	m.recordNodeLatency(node, m.latencies.getMean()+maxRetryDelay)
-	node.refusedAt.advanceTo(time.Now(), 0)
+	m.recordRefusal(s.Route, node)
 	isSenderOverloaded := s.wasRefused || q.window < maxSenderWindow || alternative.refusedAt.isAfter(time.Now().Add(-minRetryDelay)) ||
 		time.Since(q.sends[0].createdAt) >= maxMovableBacklogAge
 	s.wasRefused = true
@@ -387,6 +388,6 @@ func (s *send) recordLatency(node *endpoint, latency time.Duration) {
 		m.latencies.addSample(latency)
 		m.recordNodeLatency(node, latency)
 	case wasSuspected || latency < 2*s.usualDelay:
-		node.suspend(minSuspension)
+		s.client.suspendForDelay(node)
 	}
 }

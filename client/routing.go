@@ -85,11 +85,45 @@ func (m *MultiClient) listEndpoints(route Route) (nodes []*endpoint) {
 func selectFastEndpoint(nodes []*endpoint, now time.Time) (selected *endpoint) {
 	for range candidateCount {
 		candidate := nodes[rand.IntN(len(nodes))]
+		if selected == nil && candidate.isInOverload(now) {
+			return candidate
+		}
 		if selected == nil || candidate.estimateExcessLatency(now)+latencyTolerance < selected.estimateExcessLatency(now) {
 			selected = candidate
 		}
 	}
 	return selected
+}
+
+// recordRefusal takes an overload refusal of node. Faulty nodes alone cannot make it detect an overload of the network.
+func (m *MultiClient) recordRefusal(route Route, node *endpoint) {
+	now, nodes, refusingCount := time.Now(), m.listEndpoints(route), 0
+	node.refusedAt.advanceTo(now, 0)
+	for _, other := range nodes {
+		if other.refusedAt.isAfter(now.Add(-estimateLifetime)) {
+			refusingCount++
+		}
+	}
+	if refusingCount > 1 && 3*refusingCount > 2*len(nodes) {
+		for _, other := range nodes {
+			other.overloadedAt.advanceTo(now, 0)
+		}
+	}
+}
+
+// suspendForDelay follows a transaction that only a hedge has completed. If as many nodes as can be faulty are unavailable,
+// it spares one that delivers other receipts: the cause is then the load, which a suspension would concentrate further.
+func (m *MultiClient) suspendForDelay(node *endpoint) {
+	now, unavailableCount := time.Now(), 0
+	for _, other := range m.endpoints {
+		if !other.isAvailable.Load() {
+			unavailableCount++
+		}
+	}
+	isLoaded := node.isInOverload(now) || unavailableCount >= max((len(m.endpoints)-1)/3, 1)
+	if !isLoaded || !node.deliveredAt.isAfter(now.Add(-freeHedgeInterval)) {
+		node.suspend(minSuspension)
+	}
 }
 
 // estimateExcessLatency returns 0 for a node without a recent sample.
