@@ -135,7 +135,7 @@ func (w *webSocket) receiveMessage() bool {
 //
 //go:noinline
 func growStack(index int) byte {
-	var frame [4 << 10]byte
+	var frame [10 << 10]byte
 	return frame[index]
 }
 
