@@ -287,9 +287,7 @@ func TestOverloadOfMostNodesSpreadsTheRequestsEvenly(t *testing.T) {
 	const nodeCount, seriesLength = 4, 400
 	for refusingCount, isEven := range map[int]bool{2: false, 3: true} {
 		runSimulation(t, nodeCount, seriesLength, seriesLength, func(t *testing.T, network *simulatedNetwork) {
-			slow := network.client.endpoints[0]
-			network.nodes[0].behavior.Store(nodeBehavior{lag: 3 * baseLatency})
-			network.client.recordNodeLatency(slow, time.Minute)
+			network.client.recordNodeLatency(network.client.endpoints[0], time.Hour)
 			for _, node := range network.client.endpoints[:refusingCount] {
 				network.client.recordRefusal(Route{}, node)
 			}
@@ -298,4 +296,16 @@ func TestOverloadOfMostNodesSpreadsTheRequestsEvenly(t *testing.T) {
 			require.Equal(t, isEven, counts[0] > seriesLength/nodeCount/2, "requests by node: %v", counts)
 		})
 	}
+}
+
+func TestDelaySuspendsAtMostAThirdOfTheNodesThatDeliverReceipts(t *testing.T) {
+	runSimulation(t, 4, 1, 1, func(t *testing.T, network *simulatedNetwork) {
+		network.sendSeries(1, preferNode(0))
+		nodes := network.client.endpoints
+		nodes[1].deliveredAt.advanceTo(time.Now(), 0)
+		for index, isSpared := range []bool{false, true, false} {
+			network.client.suspendForDelay(nodes[index])
+			require.Equal(t, isSpared, nodes[index].isAvailable.Load(), "node %d", index)
+		}
+	})
 }
