@@ -109,7 +109,7 @@ func TestWebSocketHasOneRefusedMessageAtATime(t *testing.T) {
 	sendCall := func() {
 		require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(formatCall("test_add", 1))))
 	}
-	var peer *coalescingConn
+	var peer *connection
 	server.waitUntil(func() bool {
 		for accepted := range server.webSockets.Range {
 			peer = accepted.(*webSocket).peer
