@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// While blocks are full, the queue holds what it serves in maxRecoveryDelay.
+	// While blocks are full, the queue holds what it serves in maxRecoveryDelay. After a backlog, that time is maxQueueAge.
 	maxRecoveryDelay    = 250 * time.Millisecond
 	maxQueuedRecoveries = 4096
-	// backlogQueueLength replaces maxQueuedRecoveries during a backlog, for each core, if that is less.
-	backlogQueueLength = 1024
 	// backlogPollInterval is the period at which submissions that yield to execution check whether they may continue.
 	backlogPollInterval = 10 * time.Millisecond
 )
@@ -43,8 +41,6 @@ type Load interface {
 type RecoveryQueue struct {
 	decode func(raw []byte) (*execution.Transaction, error)
 	load   Load
-	// backlogCapacity is the capacity during a backlog.
-	backlogCapacity int
 
 	mutex           sync.Mutex
 	freeWorkerCount int
@@ -77,7 +73,7 @@ func compareRecoveries(a, b *recovery) int {
 func NewRecoveryQueue(coreCount int, load Load, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
 	return &RecoveryQueue{
 		decode: decode, load: load, freeWorkerCount: max(coreCount/2, 1),
-		backlogCapacity: backlogQueueLength * coreCount, pacer: pacer{minRate: float64(minPacedRate * coreCount)},
+		pacer: pacer{minRate: float64(minPacedRate * coreCount)},
 	}
 }
 
@@ -114,22 +110,23 @@ func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
 	waiter.turn = q.byTurn.addValue(client, waiter)
 	index, _ := slices.BinarySearchFunc(q.byTip, waiter, compareRecoveries)
 	q.byTip = slices.Insert(q.byTip, index, waiter)
-	if len(q.byTip) > q.computeCapacity() {
+	// Refusing one more than arrives shortens the queue, but only as fast as the overload continues.
+	for range min(len(q.byTip)-q.computeCapacity(), 2) {
 		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.hasFullShare() })], errRecoveryQueueFull)
 	}
 	return waiter
 }
 
-// computeCapacity lets a burst that finds the queue empty exceed maxRecoveryDelay.
+// computeCapacity never limits the delay of a burst that finds the queue empty, or of a machine that only stalls.
 func (q *RecoveryQueue) computeCapacity() int {
-	capacity := maxQueuedRecoveries
-	if q.load.HasBacklog() {
-		capacity = min(capacity, q.backlogCapacity)
+	maxDelay, isCongested := maxQueueAge, q.load.IsCongested()
+	if isCongested {
+		maxDelay = maxRecoveryDelay
 	}
-	if q.load.IsCongested() && time.Since(q.busySince) > maxRecoveryDelay {
-		capacity = min(capacity, int(q.pacer.getRate()*maxRecoveryDelay.Seconds()))
+	if (isCongested || q.pacer.backlogAt.After(q.busySince)) && time.Since(q.busySince) > maxDelay {
+		return min(int(q.pacer.getRate()*maxDelay.Seconds()), maxQueuedRecoveries)
 	}
-	return capacity
+	return maxQueuedRecoveries
 }
 
 // acquireWorker schedules a poll if only the pacer keeps it from succeeding.

@@ -153,6 +153,9 @@ func TestRecoveriesYieldToABacklogAndResumeGradually(t *testing.T) {
 		queue.offerLoad(interval, 5*time.Second, &refusalCount)
 		require.InEpsilon(t, minPacedRate, queue.offerLoad(interval, time.Second, &refusalCount), 0.1)
 		require.LessOrEqual(t, queue.measureDelay(t, Client{}, 2), 3*time.Second/minPacedRate)
+		queue.mutex.Lock()
+		require.InEpsilon(t, maxQueueAge.Seconds()*minPacedRate, len(queue.byTip), 0.1)
+		queue.mutex.Unlock()
 
 		queue.hasBacklog.Store(false)
 		require.Less(t, queue.offerLoad(interval, time.Second/5, &refusalCount), int64(minPacedRate/2))

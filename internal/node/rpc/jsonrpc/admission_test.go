@@ -117,8 +117,8 @@ func TestWebSocketHasOneRefusedMessageAtATime(t *testing.T) {
 		return peer != nil
 	})
 	func() {
-		peer.mutex.Lock() // This blocks the writer.
-		defer peer.mutex.Unlock()
+		peer.writeMutex.Lock() // This blocks the writer.
+		defer peer.writeMutex.Unlock()
 		for range maxWebSocketRequests {
 			sendCall()
 		}
