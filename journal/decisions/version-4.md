@@ -28,6 +28,7 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | A timelock on every gain of power | [Contract version 4](lend-version-4.md) |
 | The median price of several feeders; batches of claims and liquidations | The same |
 | An ERC-4626 vault, a debt ceiling, write-offs and totals | The same |
+| Registration, and a gas grant with a first deposit | [New borrowers](new-borrowers.md) |
 
 Messages between nodes have no version. They may change, because the upgrade is a restart of all validators together.
 
