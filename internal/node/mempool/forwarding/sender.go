@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// An entry node pauses between its batches, in proportion to the network's load. At full load the leader gets
-	// leaderMessageRate batches a second. A submission that follows a longer pause leaves at once.
+	// An entry node pauses between its batches, in proportion to the square of the network's load, so only a busy leader trades
+	// latency for CPU time. At full load it gets leaderMessageRate batches a second. A submission that follows a longer pause leaves at once.
 	leaderMessageRate = 1500
 	minBatchInterval  = 5 * time.Millisecond
 	// linkBytes is the receive queue of a link, and what a validator reads from a follower in a second. It bounds each
@@ -155,7 +155,7 @@ func limitBytes(entries []*mempool.Entry, maxBytes int) []*mempool.Entry {
 
 func (s *Sender) sendBatch(now time.Time) {
 	load := s.pool.GetLoad()
-	pause := max(time.Duration(load*float64(s.config.Network.ValidatorSet.Size())*float64(time.Second)/leaderMessageRate), minBatchInterval)
+	pause := max(time.Duration(load*load*float64(s.config.Network.ValidatorSet.Size())*float64(time.Second)/leaderMessageRate), minBatchInterval)
 	var batch []*mempool.Entry
 	if s.isFollower() {
 		batch = s.selectUpstreamBatch()

@@ -2,6 +2,7 @@ package inclusion
 
 import (
 	"cmp"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -68,7 +69,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, ledger: mempooltest.NewLedger(network), last: network.GenesisPayload(), now: time.Unix(1e9, 0), acknowledgementLag: 2, senderCount: 1000}
 	h.chain = h.ledger.NewChain()
 	h.Monitor = New(mempool.Config{
-		Network: network, Self: self, BlockInterval: blockInterval, Now: func() time.Time { return h.now },
+		Network: network, Self: self, Logger: slog.New(slog.DiscardHandler), BlockInterval: blockInterval, Now: func() time.Time { return h.now },
 		NextLeaders:      func(int) []quorum.ValidatorIndex { return []quorum.ValidatorIndex{h.leader} },
 		GetNetworkHeight: func() protocol.Height { return 0 },
 	}, mempool.Environment{

@@ -168,8 +168,8 @@ func (m *Monitor) Tick() (deadline time.Time, err error) {
 	if m.mayRelay(now) {
 		m.relayTransactions(now)
 	}
-	wait := m.witnessed.getLongestWait()
-	m.reportWait(now, wait)
+	longest, wait := m.witnessed.findLongestWait()
+	m.reportWait(now, longest, wait)
 	m.wait.Store(int64(max(wait, m.computeAdoptedWait(now))))
 	return deadline, nil
 }

@@ -36,7 +36,7 @@ func (r waitReport) getWait(now time.Time) time.Duration {
 }
 
 // reportWait reports a wait above the inclusion deadline, and again at each doubling of that deadline.
-func (m *Monitor) reportWait(now time.Time, wait time.Duration) {
+func (m *Monitor) reportWait(now time.Time, longest *witnessedTransaction, wait time.Duration) {
 	if wait <= leadership.InclusionDeadline {
 		return
 	}
@@ -46,6 +46,8 @@ func (m *Monitor) reportWait(now time.Time, wait time.Duration) {
 	}
 	if wait > deadline || now.Sub(previous.time) >= witnessedLifetime/4 {
 		*previous = waitReport{wait, now}
+		m.config.Logger.Info("the leader omits a late transaction", "leader", m.leaders[0], "hash", longest.Hash(), "sender", longest.Sender, "nonce", longest.Nonce(),
+			"tip", longest.tip, "first_height", longest.firstHeight, "height", m.head.Height(), "idle", longest.idle, "order", longest.order)
 		report := binary.BigEndian.AppendUint16(nil, uint16(m.leaders[0]))
 		m.environment.SendItems(mempool.KindWaitReport, [][]byte{binary.BigEndian.AppendUint64(report, uint64(wait))}, m.listPeers()...)
 	}

@@ -99,7 +99,7 @@ func (m *Monitor) readSenders() error {
 	var state mempool.State
 	height := m.head.Height()
 	for _, sender := range m.witnessed.senders {
-		isOutdated := sender.readHeight+stateReadBlocks <= height || (sender.readHeight < height && sender.getLongestWait() > 0)
+		isOutdated := sender.readHeight+stateReadBlocks <= height || (sender.readHeight < height && sender.hasWait())
 		if len(sender.transactions) == 0 || (!sender.isStale && !isOutdated) {
 			continue
 		}

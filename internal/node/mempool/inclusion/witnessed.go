@@ -205,19 +205,18 @@ func (w *witnessedSet) removeExpired(now time.Time) {
 	})
 }
 
-func (w *witnessedSet) getLongestWait() (longest time.Duration) {
+// findLongestWait returns nil and 0 if no transaction has a wait.
+func (w *witnessedSet) findLongestWait() (longest *witnessedTransaction, wait time.Duration) {
 	for _, sender := range w.senders {
-		longest = max(longest, sender.getLongestWait())
+		for _, t := range sender.transactions {
+			if t.getWait() > 0 && relayLeadTime+t.getWait() > wait {
+				longest, wait = t, relayLeadTime+t.getWait()
+			}
+		}
 	}
-	if longest == 0 {
-		return 0
-	}
-	return relayLeadTime + longest
+	return longest, wait
 }
 
-func (s *witnessedSender) getLongestWait() (longest time.Duration) {
-	for _, t := range s.transactions {
-		longest = max(longest, t.getWait())
-	}
-	return longest
+func (s *witnessedSender) hasWait() bool {
+	return slices.ContainsFunc(s.transactions, func(t *witnessedTransaction) bool { return t.getWait() > 0 })
 }
