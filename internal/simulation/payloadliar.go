@@ -27,6 +27,8 @@ const (
 	FastBlocks
 	// StaleAcknowledgements never raises the acknowledged height, which closes the window.
 	StaleAcknowledgements
+	// DelayedAcknowledgements acknowledges each height acknowledgementDelayBlocks late.
+	DelayedAcknowledgements
 	// drawnPayloadLies has the lies that DrawScenario combines.
 	drawnPayloadLies = FastBlocks<<1 - 1
 )
@@ -39,6 +41,8 @@ const (
 	costlyTimePercent = 133
 	// maxTimestampLag is a second below what voters accept.
 	maxTimestampLag = 9 * time.Second
+	// acknowledgementDelayBlocks is the longest delay with which a leader keeps its term in the three regions.
+	acknowledgementDelayBlocks = 7
 )
 
 // lyingMempool applies the lies of a host to the selection of its path.
@@ -97,9 +101,14 @@ func (p *process) listCostlyTransactions() [][]byte {
 	return p.workload.costly[nonce:][:costlyTransactionCount]
 }
 
-// withholdAcknowledgements applies StaleAcknowledgements to getAcknowledgement.
+// withholdAcknowledgements applies StaleAcknowledgements and DelayedAcknowledgements to getAcknowledgement.
 func (p *process) withholdAcknowledgements(getAcknowledgement func() protocol.CertifiedCheckpoint) func() protocol.CertifiedCheckpoint {
+	var withheld []protocol.CertifiedCheckpoint
 	return func() protocol.CertifiedCheckpoint {
+		if p.host.payloadLies&DelayedAcknowledgements != 0 {
+			withheld = append(withheld[max(len(withheld)-acknowledgementDelayBlocks, 0):], getAcknowledgement())
+			return withheld[0]
+		}
 		if p.host.payloadLies&StaleAcknowledgements != 0 {
 			return protocol.CertifiedCheckpoint{}
 		}

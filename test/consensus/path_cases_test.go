@@ -239,6 +239,9 @@ func listPathCases() map[string]pathCase {
 		"6 stale acknowledgements": {
 			scenario: newMission(10*second, nil, newLiars(10*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
 		},
+		"6 delayed acknowledgements": {
+			scenario: newMission(10*second, nil, newLiars(10*second, simulation.DelayedAcknowledgements)), check: requireMinimumBaseFee,
+		},
 		"7 the best placed region lies": {
 			scenario: editScenario(newMission(24*second, nil, fault{To: 24 * second, Indexes: regionB, PayloadLies: simulation.Censorship}), func(c *scenario) {
 				c.TermDuration, c.Streams[0].Rate = 2*second, 500
