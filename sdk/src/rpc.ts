@@ -1,4 +1,4 @@
-import { BaseError, type Client, HttpRequestError, type Hash, numberToHex, RpcRequestError, TimeoutError } from "viem";
+import { BaseError, type Client, HttpRequestError, type Hash, numberToHex, RpcError, RpcRequestError, TimeoutError } from "viem";
 
 /** A height, a block hash or a tag. */
 export type BlockSelector = bigint | Hash | "latest" | "superfinal" | "earliest";
@@ -26,7 +26,7 @@ export function isRetryable(error: unknown): boolean {
   const isTemporary = (cause: unknown) =>
     cause instanceof TimeoutError ||
     (cause instanceof HttpRequestError && (cause.status === undefined || cause.status === 429 || cause.status >= 500)) ||
-    (cause instanceof RpcRequestError && retryableCodes.includes(cause.code));
+    ((cause instanceof RpcRequestError || cause instanceof RpcError) && retryableCodes.includes(Number(cause.code)));
   return error instanceof BaseError && error.walk(isTemporary) !== null;
 }
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { it } from "node:test";
-import { createWalletClient, encodeFunctionData, http, parseEventLogs, publicActions } from "viem";
+import { createWalletClient, encodeFunctionData, http, keccak256, parseEventLogs, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { localhost } from "viem/chains";
 
@@ -45,4 +45,33 @@ it("derives a deposit address, and verifies the receipt of its claim", async () 
   assert.equal((await credit).state, "CREDITED");
   await assert.rejects(client.simulateContract(claim), (error) => sdk.findRefusal(error)?.name === "AlreadyCredited");
   await assert.rejects(client.waitForPayout({ outpoint, signal: AbortSignal.timeout(1) }), { name: "TimeoutError" });
+});
+
+it("sends the parameters that each pin_ method takes", async () => {
+  const script = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
+  const outpoint = sdk.parseOutpoint(await devnet.runCommand("sim", "pay", script, "0.25"));
+  await devnet.runCommand("sim", "mine", "9");
+  const { localHeight, outputs } = await waitUntil(async () => {
+    const page = await client.listOutputs({ script });
+    return page.outputs[0]?.confirmations >= 6 ? page : null;
+  });
+  const [block, [{ txid, outputId, height }]] = [BigInt(localHeight), outputs];
+  assert.equal(txid, outpoint.txid);
+  assert.equal((await client.getScriptBalance({ script, block })).value, 25_000_000);
+  assert.equal((await client.getScriptBalance({ script, minConfirmations: 100_000, block })).value, 0);
+  assert.equal((await client.getSpender({ outputId, block })).status, "UNSPENT");
+  assert.equal((await client.getMerkleProof({ txid, externalHeight: height, block }))?.height, height);
+  const [summary] = await client.getBlockSummaries({ firstHeight: localHeight, count: 1 });
+  assert.deepEqual(await client.getPin({ block: summary.hash }), summary.pin);
+  assert.equal((await client.getFinality({ block }))?.hash, summary.hash);
+  assert.deepEqual(
+    (await client.getHeaders({ firstHeight: localHeight, count: 1 })).map((header) => keccak256(header)),
+    [summary.hash],
+  );
+  assert.equal((await client.getEpoch()).validators.length, (await client.getValidators()).length);
+  assert.equal((await client.getExternalHealth()).blockIntervalMs, 2000);
+  for (const listRecords of [client.getReorgs, client.getAnchors, client.getAnchorConflicts]) {
+    assert.deepEqual(await listRecords({ firstIndex: 100_000, count: 1 }), []);
+  }
+  assert.deepEqual(await client.getEquivocations(), []);
 });

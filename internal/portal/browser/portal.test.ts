@@ -1,4 +1,4 @@
-// One borrower uses the portal, in Chromium on a devnet with a custodian. The test mines every external block.
+// Borrowers use the portal, in Chromium on a devnet with a custodian. The tests mine every external block.
 
 import assert from "node:assert/strict";
 import { after, it } from "node:test";
@@ -12,6 +12,7 @@ import { TestWallet } from "./wallet.js";
 
 const payoutAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 const markup = '<img src="x" id="injected">';
+const newCustodianKey = "0279be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798";
 const pinLag = 3;
 
 const devnet = await startDevnet("--custodian", "--validators", "1");
@@ -150,5 +151,35 @@ it("takes a new account without gas from its deposit through a deep reorg to its
     await wallet.switchToNewAccount(page);
     await waitForElement(page, "main", "No deposit yet");
     assert.notEqual(await page.innerText("#deposit-address"), address);
+  }),
+);
+
+it("gives gas after another account's claim, returns a small output, and hides an outdated address", { timeout: 600_000 }, () =>
+  visitPage(browser, devnet.portalUrl, async (page) => {
+    const wallet = new TestWallet();
+    const address = await connectWallet(page, wallet);
+    const small = await devnet.runCommand("sim", "pay", address, "0.00005");
+    await devnet.runCommand("sim", "pay", address, "0.0005");
+    await mineBlocks(pinLag + 6);
+    await requireOutcome(page, "Claim", /Starter gas needs 0.001 BTC of collateral, and the account would have 0.0005 BTC/);
+    await clickButton(page, "Withdraw");
+    await submitWithdrawal(page, payoutAddress, "0.00005", /too few native tokens/);
+
+    // The custodian finds these deposits, which precede the registration, in the node's index.
+    const large = await devnet.runCommand("sim", "pay", address, "0.1");
+    await mineBlocks(pinLag + 6);
+    await waitForElement(page, selectDeposit(large), "Ready to claim");
+    await devnet.runCommand("lend", "register", wallet.account.address);
+    await waitForFigure(page, "Collateral", "0.1005 BTC");
+    await requireOutcome(page, "Get starter gas", /Starter gas complete/);
+    await submitWithdrawal(page, payoutAddress, "0.00005", /Withdrawal order complete/);
+    await waitForElement(page, selectDeposit(small), "Payout pending");
+
+    await devnet.runCommand("lend", "pause");
+    await waitForElement(page, ".notice", "Lending is paused");
+    await submitAmount(page, "Borrow", "1", /The operator has paused/);
+    await devnet.runCommand("lend", "add-custodian-key", newCustodianKey);
+    await waitForElement(page, ".notice", "No deposit address is available");
+    assert.equal(await page.locator("#deposit-address").count(), 0);
   }),
 );
