@@ -37,8 +37,8 @@ func Example() {
 		GasFeeCap: big.NewInt(2 * params.GWei),
 	})
 	receipt, err := node.SendTransactionVerified(ctx, transaction)
-	for client.IsRetryable(err) && ctx.Err() == nil {
-		time.Sleep(200 * time.Millisecond)
+	for delay := 200 * time.Millisecond; client.IsRetryable(err) && ctx.Err() == nil; delay = min(2*delay, 3*time.Second) {
+		time.Sleep(delay)
 		receipt, err = node.SendTransactionVerified(ctx, transaction)
 	}
 	if err != nil {

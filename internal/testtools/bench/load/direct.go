@@ -3,10 +3,8 @@ package load
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -17,8 +15,9 @@ import (
 )
 
 const (
-	// directRetryDelay is that of the example in docs/rpc.md.
-	directRetryDelay = 200 * time.Millisecond
+	// These delays are those of the example in docs/rpc.md. A bot keeps the first.
+	directRetryDelay   = 200 * time.Millisecond
+	maxStockRetryDelay = 3 * time.Second
 	// directAttemptTimeout moves a transaction away from a node that hangs, if its account can fail over.
 	directAttemptTimeout = 5 * time.Second
 )
@@ -42,12 +41,10 @@ func (g *generator) sendDirectly(ctx context.Context, a arrival, transaction *ty
 		options.ObserveAttempt(nodeIndex, receipt, err)
 		return err
 	}
-	for {
+	for delay := directRetryDelay; ; {
 		route, _ := g.getRoute(a)
 		if _, home := g.Plan.getHome(a); g.Plan.getCohort(a) == Stock {
-			if err = sendToNode(ctx, home, g.stockClients[home]); errors.Is(err, syscall.ECONNREFUSED) {
-				g.waitForListener(ctx, home)
-			}
+			err = sendToNode(ctx, home, g.stockClients[home])
 		} else {
 			attemptContext, cancel := context.WithTimeout(ctx, directAttemptTimeout)
 			err = g.getClients(a).nodes.CallNode(attemptContext, route, func(nodeIndex int, node *client.Client) error {
@@ -58,30 +55,19 @@ func (g *generator) sendDirectly(ctx context.Context, a arrival, transaction *ty
 		// The data of an error is the hash of a transaction that the node had accepted.
 		refusal, isRefusal := errors.AsType[rpc.DataError](err)
 		if err == nil || ctx.Err() != nil || options.ShouldAbandon(err, !isRefusal || refusal.ErrorData() != nil) ||
-			!client.IsRetryable(err) || !g.waitForRetry(ctx, a.sender, transaction.Nonce()) {
+			!client.IsRetryable(err) || !g.waitForRetry(ctx, a.sender, transaction.Nonce(), delay) {
 			return receipt, err
+		}
+		if g.Plan.getCohort(a) == Stock {
+			delay = min(2*delay, maxStockRetryDelay)
 		}
 	}
 }
 
-// waitForListener returns at a random time within directRetryDelay after the node at nodeIndex accepts connections again. The node then gets
-// the same retries as from separate clients, whose failed attempts would take the CPU time of this one process from its other requests.
-func (g *generator) waitForListener(ctx context.Context, nodeIndex int) {
-	_, _, _ = g.listenerProbes.Do(g.URLs[nodeIndex], func() (any, error) {
-		for concurrency.Sleep(ctx, directRetryDelay/4) {
-			if _, err := g.stockClients[nodeIndex].ChainID(ctx); !errors.Is(err, syscall.ECONNREFUSED) {
-				break
-			}
-		}
-		return struct{}{}, nil
-	})
-	concurrency.Sleep(ctx, rand.N(directRetryDelay))
-}
-
 // waitForRetry also waits while nonce is behind a gap. The gaps of a stream that has ended stay open, and
 // retries behind them would be load that the scenario does not schedule. It returns false if ctx has ended.
-func (g *generator) waitForRetry(ctx context.Context, account int, nonce uint64) bool {
-	for delay := directRetryDelay; concurrency.Sleep(ctx, delay); delay = min(2*delay, directAttemptTimeout) {
+func (g *generator) waitForRetry(ctx context.Context, account int, nonce uint64, delay time.Duration) bool {
+	for ; concurrency.Sleep(ctx, delay); delay = min(2*delay, directAttemptTimeout) {
 		if !g.nonces.hasGapBelow(account, nonce) {
 			return true
 		}

@@ -22,7 +22,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -71,9 +70,8 @@ type generator struct {
 	supply *supply
 	nonces nonceTable
 	// streamClients has an element for each stream.
-	streamClients  []streamClients
-	stockClients   []*client.Client
-	listenerProbes singleflight.Group
+	streamClients []streamClients
+	stockClients  []*client.Client
 	// lacksFill has an element for each of URLs.
 	lacksFill []atomic.Bool
 	regions   []regionHealth
