@@ -1,10 +1,11 @@
 package readiness
 
 import (
-	"crypto/ed25519"
 	"crypto/sha256"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -59,9 +60,24 @@ func encodeStatement(network *protocol.Network, roundID common.Hash, votedHeight
 	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, votedHeight})
 }
 
-func (s signedHeight) isValid(network *protocol.Network, roundID common.Hash) bool {
-	return int(s.Signer) < len(network.Validators) &&
-		ed25519.Verify(ed25519.PublicKey(network.Validators[s.Signer].IdentityKey), encodeStatement(network, roundID, s.VotedHeight), s.Signature)
+// heightVerifier checks signed heights. Unlike crypto/ed25519, its library checks a batch, at a quarter of the cost. Single and
+// batched checks accept the same signatures, so no validator can spoil a proof with a reply that its relay accepts.
+type heightVerifier struct {
+	network *protocol.Network
+	keys    *cache.Verifier
+}
+
+func newHeightVerifier(network *protocol.Network) heightVerifier {
+	return heightVerifier{network, cache.NewVerifier(cache.NewLRUCache(len(network.Validators)))}
+}
+
+func (v heightVerifier) getKey(signer quorum.ValidatorIndex) ed25519.PublicKey {
+	return ed25519.PublicKey(v.network.Validators[signer].IdentityKey)
+}
+
+// isReplyValid requires that the signer of reply is a validator.
+func (v heightVerifier) isReplyValid(reply signedHeight, roundID common.Hash) bool {
+	return v.keys.Verify(v.getKey(reply.Signer), encodeStatement(v.network, roundID, reply.VotedHeight), reply.Signature)
 }
 
 // heightProof is the message on p2p.ChannelHeightProof, in RLP: a relay's answer to each of Nonces.
@@ -75,20 +91,24 @@ func getMaxProofBytes(network *protocol.Network) int {
 	return (len(network.Validators) + maxRoundFollowers) * maxProbeBytes
 }
 
-// verify returns the highest voted height of the quorum in p. It costs q signature checks.
-func (p *heightProof) verify(network *protocol.Network) (votedHeight protocol.Height, err error) {
-	if expected := network.ValidatorSet.Quorum(); len(p.Replies) != expected {
+// verifyProof returns the highest voted height of the quorum in p.
+func (v heightVerifier) verifyProof(p *heightProof) (votedHeight protocol.Height, err error) {
+	if expected := v.network.ValidatorSet.Quorum(); len(p.Replies) != expected {
 		return 0, errkind.Invalidf("height proof has %d replies, expected %d", len(p.Replies), expected)
 	}
-	roundID := computeRoundID(p.Nonces)
+	roundID, batch := computeRoundID(p.Nonces), ed25519.NewBatchVerifierWithCapacity(len(p.Replies))
 	for index, reply := range p.Replies {
+		if int(reply.Signer) >= len(v.network.Validators) {
+			return 0, errkind.Invalidf("height proof has signer %d, expected one below %d", reply.Signer, len(v.network.Validators))
+		}
 		if index > 0 && reply.Signer <= p.Replies[index-1].Signer {
 			return 0, errkind.Invalidf("height proof has signer %d after signer %d, expected ascending order", reply.Signer, p.Replies[index-1].Signer)
 		}
-		if !reply.isValid(network, roundID) {
-			return 0, errkind.Invalidf("height proof has an invalid signature of validator %d", reply.Signer)
-		}
+		v.keys.Add(batch, v.getKey(reply.Signer), encodeStatement(v.network, roundID, reply.VotedHeight), reply.Signature)
 		votedHeight = max(votedHeight, reply.VotedHeight)
+	}
+	if !batch.VerifyBatchOnly(nil) {
+		return 0, errkind.Invalidf("height proof has an invalid signature")
 	}
 	return votedHeight, nil
 }

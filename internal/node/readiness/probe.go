@@ -42,6 +42,7 @@ type ProberConfig struct {
 // A node either asks all validators itself, or sends a nonce to a relay: a validator that asks for several nodes at once.
 type Prober struct {
 	config                     ProberConfig
+	verifier                   heightVerifier
 	probeChannel, proofChannel *p2p.Channel
 	// requestLimiters is indexed by validator.
 	requestLimiters               []*rate.Limiter
@@ -90,7 +91,7 @@ type round struct {
 func NewProber(config ProberConfig) *Prober {
 	directRate := getDirectRoundRate(config.Network)
 	p := &Prober{
-		config: config, nonceArrivals: make(chan struct{}, 1), upstreamIndex: int(newNonce()[0]),
+		config: config, verifier: newHeightVerifier(config.Network), nonceArrivals: make(chan struct{}, 1), upstreamIndex: int(newNonce()[0]),
 		directLimiter: newLimiter(directRate), relayedLimiter: newLimiter(relayedRoundsPerSecond),
 		isPeerLagging: make([]atomic.Bool, len(config.Network.Validators)),
 	}

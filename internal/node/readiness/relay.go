@@ -87,7 +87,7 @@ func (p *Prober) serveRelayRequests(ctx context.Context) {
 }
 
 func (p *Prober) recordSignedHeight(r *round, signed signedHeight) {
-	if !signed.isValid(p.config.Network, r.id) {
+	if !p.verifier.isReplyValid(signed, r.id) {
 		return
 	}
 	p.mutex.Lock()
@@ -158,7 +158,7 @@ func (p *Prober) receiveProof(from quorum.ValidatorIndex, encoding []byte) {
 	if r == nil {
 		return
 	}
-	votedHeight, err := proof.verify(p.config.Network)
+	votedHeight, err := p.verifier.verifyProof(&proof)
 	if err != nil {
 		p.proofChannel.ReportInvalid(from, err)
 		return

@@ -50,6 +50,7 @@ func TestFollowerAcceptsOnlyAFreshProofOfAQuorum(t *testing.T) {
 		"repeated signer": func(p *heightProof) { p.Replies[1] = p.Replies[0] },
 		"unknown signer":  func(p *heightProof) { p.Replies[2].Signer = 4 },
 		"other signer":    func(p *heightProof) { p.Replies[2].Signer = 3 },
+		"no signature":    func(p *heightProof) { p.Replies[1].Signature = nil },
 		"lowered height":  func(p *heightProof) { p.Replies[1].VotedHeight = 0 },
 		"other epoch":     func(p *heightProof) { *p = *signProof(fixture.EndEpoch(t, 9, fixture.Keys), 1, p.Nonces...) },
 		"unreached reply": func(p *heightProof) { p.Replies[0] = signHeight(fixture, 0, p.Nonces, 2) },
@@ -245,4 +246,13 @@ func FuzzMessageCost(f *testing.F) {
 		require.Zero(t, n.GetProbedHeight())
 		require.Error(t, n.CheckCurrent())
 	})
+}
+
+func BenchmarkVerifyProofOf150Validators(b *testing.B) {
+	fixture := protocoltest.NewFixture(b, 150)
+	verifier, proof := newHeightVerifier(fixture.Network), signProof(fixture, 1, nonce{1})
+	for b.Loop() {
+		_, err := verifier.verifyProof(proof)
+		require.NoError(b, err)
+	}
 }
