@@ -309,3 +309,14 @@ func TestDelaySuspendsAtMostAThirdOfTheNodesThatDeliverReceipts(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeoutsOfAStalledNetworkDoNotCopyABacklogToOtherNodes(t *testing.T) {
+	const seriesLength = 200
+	runSimulation(t, 4, 1, seriesLength, func(t *testing.T, network *simulatedNetwork) {
+		network.delay.Store(3 * attemptTimeout)
+		network.sendSeries(seriesLength, preferNode(0))
+		counts, requestCount := network.takeRequestCounts()
+		require.Greater(t, counts[0], 2*seriesLength)
+		require.Less(t, requestCount-counts[0], seriesLength/2)
+	})
+}

@@ -304,7 +304,7 @@ func (s *send) handlePrimaryError(failed *attempt) (hasNode bool) {
 	case failed.node.isAvailable.Load():
 		// A timeout suspends no node, and a faulty one can report it before any hedge is due.
 		m.recordNodeLatency(failed.node, m.latencies.getMean()+maxRetryDelay)
-		if q.node == failed.node {
+		if q.node == failed.node && s.shouldMoveAfterTimeout() {
 			q.node = alternative
 		}
 		q.pauseSends()
@@ -313,6 +313,10 @@ func (s *send) handlePrimaryError(failed *attempt) (hasNode bool) {
 	}
 	return true
 }
+
+// shouldMoveAfterTimeout is false if a second node has not executed the transaction either, or if it waits for a lower nonce.
+// A retry at the same node costs the network nothing, whereas a move adds copies of the sender's whole backlog. It requires the mutex of shard.
+func (s *send) shouldMoveAfterTimeout() bool { return s.hedge == nil && s.queue.getRank(s) == 0 }
 
 // handleOverloadRefusal moves the sender to alternative unless the overload extends beyond node. One node may
 // lie, or may only have a low limit for a sender that has just arrived. It requires the mutex of shard.

@@ -7,8 +7,8 @@ import (
 
 const (
 	// minPacedRate is the number of recoveries a second, for each core, that continue in any backlog. With their replies
-	// they take about 2% of the cores.
-	minPacedRate = 100
+	// they take about 3% of the cores.
+	minPacedRate = 200
 	// pacerTimeConstant is that of the mean rate, and the time after a backlog in which the limit grows by that rate.
 	pacerTimeConstant = 700 * time.Millisecond
 	// pacerBurst is the time for which an unused limit is saved.

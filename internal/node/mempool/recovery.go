@@ -124,7 +124,7 @@ func (q *RecoveryQueue) computeCapacity() int {
 		maxDelay = maxRecoveryDelay
 	}
 	if (isCongested || q.pacer.backlogAt.After(q.busySince)) && time.Since(q.busySince) > maxDelay {
-		return min(int(q.pacer.getRate()*maxDelay.Seconds()), maxQueuedRecoveries)
+		return min(int(max(q.pacer.getRate()*maxDelay.Seconds(), q.pacer.minRate)), maxQueuedRecoveries)
 	}
 	return maxQueuedRecoveries
 }

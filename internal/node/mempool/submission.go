@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -89,9 +90,9 @@ func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submissio
 	if _, err := p.syncHead(); err != nil {
 		return nil, err
 	}
-	tip, err := p.checkUnrecovered(client, raw)
-	if err != nil {
-		return nil, err
+	submission, tip, err := p.checkUnrecovered(client, raw)
+	if submission != nil || err != nil {
+		return submission, err
 	}
 	transaction, err := p.environment.DecodeSubmitted(client, raw, tip)
 	if err != nil {
@@ -108,14 +109,21 @@ func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submissio
 	return submission, err
 }
 
-// checkUnrecovered applies the checks that need no sender, and returns the effective tip.
-func (p *Pool) checkUnrecovered(client Client, raw []byte) (tip int64, err error) {
+// checkUnrecovered applies the checks that need no sender, and returns the effective tip. For a retry of a waiting
+// submission it returns that submission, so a retry costs no validation and is never refused.
+func (p *Pool) checkUnrecovered(client Client, raw []byte) (repeated *Submission, tip int64, err error) {
 	offered, nonce := peekOffer(raw)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	pooled := p.table.findEncoding(raw)
 	tip = offered.getTip(p.head.Load().nextBaseFee)
-	if tip < 0 || p.table.findEncoding(raw) != nil { // The former is refused for its fee cap.
-		return tip, nil
+	switch {
+	case pooled != nil && pooled.submission != nil && bytes.Equal(pooled.Raw, raw):
+		pooled.expiresAt = p.config.Now().Add(submissionLifetime)
+		return pooled.submission, tip, nil
+	case tip < 0 || pooled != nil: // The former is refused for its fee cap.
+		return nil, tip, nil
+	default:
+		return nil, tip, p.checkCongestion(newRequest(client, &offered, nonce), &offered, tip)
 	}
-	return tip, p.checkCongestion(newRequest(client, &offered, nonce), &offered, tip)
 }
