@@ -47,6 +47,8 @@ type Stream struct {
 	SenderCount int
 	// A sender keeps its entry node while that works, unless HasRandomEntries.
 	HasRandomEntries bool
+	// ResendTimeout, unless zero, is the period at which a client also sends an unanswered transaction to a random entry node.
+	ResendTimeout time.Duration
 	// A transaction offers Tip, plus OutbidPercent of the tip that its entry node reports as competing.
 	Tip, OutbidPercent int64
 	// Work is that of each transaction. Zero selects MissionWork, and only then Config.TransactionScale applies.
@@ -115,6 +117,26 @@ func (r *scenarioRun) openRequest(next *request, weight int) {
 	r.record.Submissions, r.clients.requests = append(r.record.Submissions, next.record), append(r.clients.requests, next)
 	r.clients.openCount++
 	r.sendRequest(next)
+	if next.stream.ResendTimeout > 0 {
+		r.scheduleResend(next)
+	}
+}
+
+// scheduleResend ignores the answers of the further entry nodes.
+func (r *scenarioRun) scheduleResend(next *request) {
+	r.scheduleAfter(next.stream.ResendTimeout, func() {
+		if next.isAnswered {
+			return
+		}
+		if h := r.hosts[r.clients.random.IntN(len(r.hosts))]; r.isWorking(h) && next.record.AcceptedAt > 0 {
+			entry := h.process
+			entry.runOnWorker(clientWorkers, func() {
+				r.chargeTransactions(1, requestTime)
+				_, _ = entry.path.SubmitTransaction(next.raw)
+			})
+		}
+		r.scheduleResend(next)
+	})
 }
 
 // selectEntry returns the first working, honest validator from a position that depends on the sender.

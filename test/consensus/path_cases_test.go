@@ -144,6 +144,15 @@ func newRepeatedOverloads() scenario {
 	return c
 }
 
+// newResentBacklog returns ten costly leaders in a row, while the clients copy their transactions to further entry nodes.
+func newResentBacklog() scenario {
+	const count, duration = 31, 22 * second
+	c := newMission(duration, nil, fault{From: second, To: 14 * second, Count: 10, LeaderCount: 1, ElectedCount: 9, PayloadLies: simulation.CostlyPayloads})
+	c.Machines = slices.Repeat([]simulation.Machine{{CoreCount: 4, Speed: 1, LinkMegabits: 500}}, count)
+	c.Streams[0].ResendTimeout = second
+	return c
+}
+
 // listPathCases has basic loads and faults, two failures of real machines, and by their numbers the cases of
 // journal/decisions/transaction-path-review.md.
 func listPathCases() map[string]pathCase {
@@ -198,6 +207,7 @@ func listPathCases() map[string]pathCase {
 			}),
 			check: requireP99("users", 2*second, 4*second), knownFailure: "p99 of users",
 		},
+		"clients resend a backlog": {scenario: newResentBacklog(), check: requireP99("users", 18*second, second)},
 		"repeated overloads and leader failures on 2 cores": {
 			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property 5: in an overload|p99 of highest tips",
 		},

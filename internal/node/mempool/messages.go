@@ -16,12 +16,15 @@ import (
 type MessageKind byte
 
 // An entry node sends KindForwarded to the leader and KindLate to witnesses. A witness sends KindRelayed to the leader.
-// Their items are transactions. KindWaitReport goes to all validators.
+// Their items are transactions. KindWaitReport goes to all validators. KindCreditRequest follows a batch of resent
+// transactions, and the leader answers it with KindCredit.
 const (
 	KindForwarded MessageKind = iota + 1
 	KindLate
 	KindRelayed
 	KindWaitReport
+	KindCreditRequest
+	KindCredit
 )
 
 const (
@@ -35,7 +38,7 @@ const (
 
 // GetChannel gives separate queues, because a late transaction must not wait behind a forwarded backlog.
 func (k MessageKind) GetChannel() p2p.ChannelID {
-	if k == KindForwarded {
+	if k == KindForwarded || k == KindCreditRequest {
 		return p2p.ChannelTransactions
 	}
 	return p2p.ChannelLateTransactions
@@ -61,8 +64,8 @@ func DecodeMessage(message []byte) (kind MessageKind, items [][]byte, err error)
 
 // SplitMessage is DecodeMessage that also returns the hints, which may be empty.
 func SplitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byte, err error) {
-	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindWaitReport {
-		return 0, nil, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindWaitReport)
+	if len(message) == 0 || MessageKind(message[0]) < KindForwarded || MessageKind(message[0]) > KindCredit {
+		return 0, nil, nil, errkind.Invalidf("message does not start with a kind in %d..%d", KindForwarded, KindCredit)
 	}
 	kind = MessageKind(message[0])
 	content, hints, err := rlp.SplitList(message[1:])

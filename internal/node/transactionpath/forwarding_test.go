@@ -230,8 +230,52 @@ func TestEntryNodeKeepsItsBacklogOnlyWhileBlocksAreFull(t *testing.T) {
 	node.sent = nil
 	for range 4 {
 		node.commitTransactions()
+		node.grantCredit(2, 4)
 	}
 	require.Len(t, node.listForwarded()[2], 701)
+}
+
+func (d *driver) grantCredit(from quorum.ValidatorIndex, shareCount byte) {
+	d.queueTransactions(mempool.KindCredit, from, []byte{0, shareCount})
+	d.advanceTime(0)
+}
+
+func TestBacklogIsResentOnlyAsFastAsTheLeaderGrantsCredit(t *testing.T) {
+	const cost = time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(cost)
+	backlog := node.newTransactions(3000, 1, 5, cost)
+	for _, raw := range backlog {
+		node.submitTransaction(raw)
+	}
+	require.Equal(t, backlog, node.runFor(blockInterval)[0], "new submissions need no credit")
+
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.Equal(t, backlog[:300], node.runFor(5 * blockInterval)[2], "a quarter of two windows")
+	node.grantCredit(3, 1)
+	require.Len(t, node.listForwarded()[2], 300, "a credit of another validator")
+	node.grantCredit(2, 4)
+	require.Equal(t, backlog[:600], node.listForwarded()[2])
+	node.grantCredit(2, 1)
+	require.Equal(t, backlog[:1200], node.listForwarded()[2], "the share at most doubles")
+	require.Equal(t, backlog[:300], node.runFor(retryInterval)[2], "without credit")
+
+	malformed := mempool.EncodeMessages(mempool.KindCredit, [][]byte{{1}})[0]
+	require.ErrorIs(t, node.path.ReceiveMessage(2, malformed), errkind.ErrInvalid)
+}
+
+func TestCreditCountsTheEntryNodesThatResend(t *testing.T) {
+	node := newModelNode(t, 0)
+	requireCredit := func(from quorum.ValidatorIndex, shareCount byte) {
+		node.sent = nil
+		node.queueTransactions(mempool.KindCreditRequest, from, nil)
+		require.Equal(t, []sentMessage{{from, mempool.EncodeMessages(mempool.KindCredit, [][]byte{{0, shareCount}})[0]}}, node.sent)
+	}
+	requireCredit(1, 1)
+	requireCredit(2, 2)
+	requireCredit(1, 2)
+	node.runFor(retryInterval)
+	requireCredit(2, 1)
 }
 
 // A witness may have executed the funding transfer before the leader. Its inclusion deadline is shorter than retryInterval.

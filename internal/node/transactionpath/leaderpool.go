@@ -88,6 +88,11 @@ func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) 
 	case kind == mempool.KindForwarded || kind == mempool.KindRelayed:
 		p.receiver.ReceiveBatch(from, kind, items, hints)
 		return nil
+	case kind == mempool.KindCreditRequest:
+		p.receiver.GrantCredit(from)
+		return nil
+	case kind == mempool.KindCredit:
+		return p.sender.ReceiveCredit(from, items)
 	default:
 		return p.monitor.ReceiveMessage(from, kind, items)
 	}

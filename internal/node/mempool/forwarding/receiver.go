@@ -47,6 +47,7 @@ type peer struct {
 	queues [len(queueClasses)]peerQueue
 	// hasSentWrongHint makes the receiver ignore the hints, because a wrong one also spoils those of other peers in its batch.
 	hasSentWrongHint bool
+	creditedAt       time.Time
 }
 
 // Receiver is the side of the leader. It is safe for concurrent use.

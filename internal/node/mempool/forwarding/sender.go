@@ -1,7 +1,7 @@
 // Package forwarding moves submissions from their entry node into the pool of the leader. A follower has no link to the
 // leader, so it sends them to some of its validators, which become their entry nodes.
 //
-// Nothing is acknowledged. A submission is sent again, best first, until a payload holds it.
+// A submission is sent again, best first and as the leader grants credit, until a payload holds it.
 package forwarding
 
 import (
@@ -27,7 +27,7 @@ const (
 	followerFanout = 2
 )
 
-// Sender is the side of the entry node. Only its Observe methods may overlap with another one.
+// Sender is the side of the entry node. It is safe for concurrent use.
 type Sender struct {
 	config      mempool.Config
 	environment mempool.Environment
@@ -35,13 +35,16 @@ type Sender struct {
 
 	hasReconnected atomic.Bool
 
-	// mutex lets EnterEpoch overlap with Tick.
 	mutex sync.Mutex
 	// recipients has the leader, or the validators that a follower uses.
 	recipients []quorum.ValidatorIndex
-	queue      []*mempool.Entry
+	// queue has the new submissions. resends has those that were held back or that the leader may lack, and is empty on a follower.
+	queue, resends []*mempool.Entry
+	// The next batch of resends may have 1/shareCount of the work that all entry nodes send at a time.
+	shareCount   int
+	awaitsCredit bool
 	// nextBatchAt is the end of the pause after the last batch.
-	nextBatchAt, retriedAt time.Time
+	nextBatchAt, nextResendAt, retriedAt time.Time
 	// upstreamOffset is the number of a follower's validators that precede its recipients.
 	upstreamOffset int
 	rotatedAt      time.Time
@@ -49,7 +52,7 @@ type Sender struct {
 
 // NewSender returns the sender of the submissions of pool.
 func NewSender(config mempool.Config, environment mempool.Environment, pool *mempool.Pool) *Sender {
-	return &Sender{config: config, environment: environment, pool: pool}
+	return &Sender{config: config, environment: environment, pool: pool, shareCount: config.Network.ValidatorSet.Size()}
 }
 
 // EnterEpoch replaces the network and this node's index. The next tick sends all waiting submissions to the new leader.
@@ -82,8 +85,10 @@ func (s *Sender) Tick() (deadline time.Time) {
 	}
 	if hasReconnected := s.hasReconnected.Swap(false); hasChanged || hasReconnected {
 		s.pool.TakeAdmitted()
-		s.queue, s.retriedAt = limitBytes(s.pool.ListUnordered(0), 2*linkBytes), now
+		s.queue, s.resends, s.retriedAt, s.shareCount = nil, nil, now, s.config.Network.ValidatorSet.Size()
+		s.queueResends(s.pool.ListUnordered(0), 2*linkBytes)
 	}
+	s.sendResends(now)
 	if now.Before(s.nextBatchAt) {
 		return s.nextBatchAt // The pool requests no further tick until TakeAdmitted.
 	}
@@ -92,12 +97,17 @@ func (s *Sender) Tick() (deadline time.Time) {
 	if now.Sub(s.retriedAt) >= mempool.RetryInterval {
 		s.retriedAt = now
 		s.queueRetries(hasBacklog)
+		s.sendResends(now)
 	}
-	if len(s.queue) == 0 {
+	switch {
+	case len(s.queue) > 0:
+		s.sendBatch(now)
+		return s.nextBatchAt
+	case len(s.resends) > 0 && !s.awaitsCredit:
+		return s.nextResendAt
+	default:
 		return s.retriedAt.Add(mempool.RetryInterval)
 	}
-	s.sendBatch(now)
-	return s.nextBatchAt
 }
 
 // selectRecipients moves a follower through all of its validators while a submission is overdue, because any
@@ -130,17 +140,28 @@ func (s *Sender) queueRetries(hasBacklog bool) {
 		}
 		maxBytes = linkBytes / 2 // The other half is for new submissions.
 	}
-	isQueued := s.indexQueue()
-	retries := limitBytes(s.pool.ListUnordered(mempool.RetryInterval/2), maxBytes)
-	s.queue = append(s.queue, slices.DeleteFunc(retries, func(e *mempool.Entry) bool { return isQueued[e] })...)
+	isQueued := indexEntries(s.queue)
+	s.queueResends(slices.DeleteFunc(s.pool.ListUnordered(mempool.RetryInterval/2), func(e *mempool.Entry) bool { return isQueued[e] }), maxBytes)
 }
 
-func (s *Sender) indexQueue() map[*mempool.Entry]bool {
-	isQueued := make(map[*mempool.Entry]bool, len(s.queue))
-	for _, e := range s.queue {
-		isQueued[e] = true
+// queueResends puts the start of unordered before the other resends. It permits a batch, because a credit may have been lost.
+func (s *Sender) queueResends(unordered []*mempool.Entry, maxBytes int) {
+	unordered = limitBytes(unordered, maxBytes)
+	if s.isFollower() {
+		s.queue = append(s.queue, unordered...)
+		return
 	}
-	return isQueued
+	isListed := indexEntries(unordered)
+	s.resends = slices.Concat(unordered, slices.DeleteFunc(s.resends, func(e *mempool.Entry) bool { return isListed[e] }))
+	s.shareCount, s.awaitsCredit, s.nextResendAt = min(2*s.shareCount, s.config.Network.ValidatorSet.Size()), false, time.Time{}
+}
+
+func indexEntries(entries []*mempool.Entry) map[*mempool.Entry]bool {
+	isListed := make(map[*mempool.Entry]bool, len(entries))
+	for _, e := range entries {
+		isListed[e] = true
+	}
+	return isListed
 }
 
 // limitBytes returns the first entries up to maxBytes, and at least one.
@@ -161,10 +182,19 @@ func (s *Sender) sendBatch(now time.Time) {
 		batch = s.selectUpstreamBatch()
 		s.queue = s.queue[len(batch):]
 	} else if batch, s.queue = s.pool.SplitBacklog(s.queue); len(s.queue) > 0 {
+		s.queue, s.resends = nil, append(s.resends, s.queue...)
 		pause = max(pause, s.pool.GetCapacity().BlockInterval/2) // Each split ranks the backlog again.
 	}
+	byteCount := s.sendEntries(batch)
+	if s.isFollower() {
+		pause = max(pause, time.Duration(byteCount)*time.Second/(linkBytes*15/16)) // The rest is for requests.
+	}
+	s.nextBatchAt = now.Add(pause)
+}
+
+// sendEntries omits those that need no forwarding any more.
+func (s *Sender) sendEntries(batch []*mempool.Entry) (byteCount int) {
 	messages := encodeBatch(s.pool.MarkForwarded(batch))
-	byteCount := 0
 	for _, message := range messages {
 		byteCount += len(message)
 		for _, to := range s.recipients {
@@ -173,10 +203,7 @@ func (s *Sender) sendBatch(now time.Time) {
 			}
 		}
 	}
-	if s.isFollower() {
-		pause = max(pause, time.Duration(byteCount)*time.Second/(linkBytes*15/16)) // The rest is for requests.
-	}
-	s.nextBatchAt = now.Add(pause)
+	return byteCount
 }
 
 // selectUpstreamBatch returns the start of the queue. If the rest must wait, it first sorts the queue, so that a high tip overtakes a burst.
@@ -184,7 +211,7 @@ func (s *Sender) selectUpstreamBatch() []*mempool.Entry {
 	if batch := limitBytes(s.queue, mempool.MaxMessageBytes); len(batch) == len(s.queue) {
 		return batch
 	}
-	isQueued := s.indexQueue()
+	isQueued := indexEntries(s.queue)
 	s.queue = slices.DeleteFunc(s.pool.ListUnordered(0), func(e *mempool.Entry) bool { return !isQueued[e] })
 	return limitBytes(s.queue, mempool.MaxMessageBytes)
 }
