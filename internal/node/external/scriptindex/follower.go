@@ -105,6 +105,7 @@ func (f *follower) buildHead(ctx context.Context, pin *headertree.Node, exporter
 	f.cancelMerge()
 	f.head.Store(nil)
 	f.versions.Purge()
+	f.derivedVersions.Purge()
 	if err := f.directory.saveLayers(nil); err != nil {
 		return err
 	}

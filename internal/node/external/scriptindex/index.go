@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -59,6 +60,9 @@ type Index struct {
 	// head is the version that the follower extends, or nil. Only the follower stores it.
 	head     atomic.Pointer[version]
 	versions *lru.Cache[chainhash.Hash, *version]
+	// derivedVersions has the results of deriveVersion, which runs under deriveMutex. Both bound the memory that readers can use.
+	derivedVersions *lru.Cache[chainhash.Hash, *version]
+	deriveMutex     sync.Mutex
 
 	// target is the argument of FollowPin.
 	target   watch.Value[*headertree.Node]
@@ -86,8 +90,9 @@ func openIndex(config Config, limits limits) (*Index, error) {
 	}
 	index := &Index{
 		config: config, limits: limits, directory: directory, spenders: newSpenderStore(config, directory),
-		versions: lru.NewCache[chainhash.Hash, *version](retainedVersionCount),
-		requests: make(chan versionRequest), stopped: make(chan struct{}),
+		versions:        lru.NewCache[chainhash.Hash, *version](retainedVersionCount),
+		derivedVersions: lru.NewCache[chainhash.Hash, *version](derivedVersionCount),
+		requests:        make(chan versionRequest), stopped: make(chan struct{}),
 	}
 	if stored != nil {
 		index.publishHead(stored)
@@ -163,6 +168,14 @@ func (x *Index) waitForVersion(ctx context.Context, pin *headertree.Node, output
 // deriveVersion returns the head plus one layer that leads to pin. It leaves the head unchanged, so that readers of old
 // pins cannot delay execution.
 func (x *Index) deriveVersion(pin *headertree.Node) (*version, error) {
+	if found, _ := x.derivedVersions.Get(pin.Hash()); found.isUsable() {
+		return found, nil
+	}
+	x.deriveMutex.Lock()
+	defer x.deriveMutex.Unlock()
+	if found, _ := x.derivedVersions.Get(pin.Hash()); found.isUsable() {
+		return found, nil
+	}
 	head := x.head.Load()
 	if !head.isUsable() {
 		return nil, errkind.Unavailablef("this node is building its script index")
@@ -189,7 +202,7 @@ func (x *Index) deriveVersion(pin *headertree.Node) (*version, error) {
 		return nil, err
 	}
 	derived := head.addLayer(added)
-	x.versions.Add(pin.Hash(), derived)
+	x.derivedVersions.Add(pin.Hash(), derived)
 	return derived, nil
 }
 

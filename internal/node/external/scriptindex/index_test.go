@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -46,8 +47,9 @@ func TestSamePinGivesSameAnswers(outer *testing.T) {
 					h.requireAnswers(view)
 				}
 			default:
-				h.requireExecutionAnswers(pin)
-				require.LessOrEqual(t, len(h.index.findVersion(h.connectChain(pin)).layers), h.limits.maxLayerCount+1)
+				view := h.getExecutionView(pin).(*view)
+				h.requireAnswers(view)
+				require.LessOrEqual(t, len(view.version.Load().layers), h.limits.maxLayerCount)
 			}
 		}
 	})
@@ -106,6 +108,7 @@ func TestReaderOfEarlierPinLeavesTheHead(t *testing.T) {
 	h.requireAnswers(h.index.ExtendView(h.getOutputView(tip.Ancestor(20))))
 	h.requireAnswers(h.index.ExtendView(h.getOutputView(h.minePayments(h.chain.MineBlock(tip.Ancestor(50)), 2))))
 	require.Equal(t, tip.Ref, h.index.head.Load().getBlock().Ref())
+	require.Equal(t, []chainhash.Hash{tip.Ref.Hash}, h.index.versions.Keys())
 
 	h.limits.maxReaderWeight = 10 * minReaderBlockWeight
 	h.startIndex()

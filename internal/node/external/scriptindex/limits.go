@@ -31,6 +31,8 @@ const (
 	typicalEntryBytes = 50
 	// retainedVersionCount is the number of recent pins whose versions are kept.
 	retainedVersionCount = 16
+	// derivedVersionCount is the number of other pins whose versions are kept for readers, in up to 55 MB each.
+	derivedVersionCount = 4
 	// minReaderBlockWeight is the least that a block counts toward limits.maxReaderWeight.
 	minReaderBlockWeight = 256
 )
