@@ -27,3 +27,32 @@ restricted to 6 cores of the busy VM at a raised priority. Five passed. `chaos` 
 | `chaos` | 16 | 5.1, saturated | 22 | 24 |
 
 Pinning each test to its own cores was rejected: a restarting validator could then not use the cores that its neighbors leave idle.
+
+## Second round
+
+CI had grown to 34 to 42 minutes: `test/consensus` 568 s, the forge tests 290 s, the clients 126 s, `test/e2e` 330 to 390 s and `test/scenario` 890 s.
+Only 8 of the 32 cores were available for these measurements, each a single run, so **the new total of about 25 minutes is an estimate**.
+
+| Change | Measurement |
+|---|---|
+| Every test of `test/consensus` runs in parallel, including the 22 compilations of planted bugs | 353 s and 29 CPU minutes on 8 cores, at the lowest priority beside a scenario. Its test processes took up to 4 GB. |
+| A quadratic scan [left the simulator](../bugs/operations/simulator-rereads-empty-blocks.md) | `TestReorgToGenesis` with the race detector: 149 s before, 4 s after |
+| The generated files are checked in a clone, beside the tests | 55 to 63 s that ran before everything else |
+| The simulation, the linters and forge run in the background, the first two at the lowest priority. The client tests follow the unit tests at once. | Not measured. The unit tests also lose less processor time. |
+| `test/scenario` builds the programs once | Each test linked them, beside running scenarios. |
+| Scenarios start in the order of cores times duration, and the duration now includes the overrides. `failover` reserves 8 cores instead of 16. | A model of the pool with the measured durations gives 935 s for the order by duration with 16 cores, 765 s with 8, and 703 s with both changes. |
+
+### Starved runs
+
+Both packages of networks ran with the concurrency of 32 cores on 8, with up to 17% steal.
+
+| Package | Time | Failures |
+|---|---|---|
+| `test/e2e` | 522 s, 61 CPU minutes | One case, `costly_payloads`: timeouts ended 5 of 6 terms before a transaction's deadline did, and receipts took 7 to 32 s. It now has its own network with 16 reserved cores, and passed twice on 8, with receipts after 9 and 10 s. |
+| `test/scenario` | 915 s, 97 CPU minutes | 2 of 14. `failover` had 547 failed transactions from `costly_payloads` on, while three or four other scenarios ran. `catchup` [halted](../bugs/operations/faults-without-evidence.md#delayed-faults-halted-the-network). |
+
+`failover` passed on 8 cores that it shared with two lighter scenarios. It fails somewhere below that, so a host that steals most of the processor time can still fail it.
+The upgrade tests passed while another process held the recorded port of the validator with the replaced key.
+The overload test of `test/e2e` passed too, but it has failed on 2 cores, where its generator hardly reaches an overload.
+
+Rejected: running the simulation beside the networks at an idle priority, and 2 instead of 3 cores for a network of `test/e2e`. Both add contention to tests with timeouts, and the estimate meets the limit without them.

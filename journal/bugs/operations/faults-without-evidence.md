@@ -29,6 +29,12 @@ The leaders are selected again until the count agrees, and a status is requested
 | A lie of 2 s that needs 3 invalid proposals, each of which ends the term | `unknown_pin is 1` | 3, after 6 resignations and 1.7 s more. It is now `TestScenarioLieContinuesUntilItHasItsEvidence`. |
 | In a split, `corrupt_replies` and then `stale_replies` on one validator | `stale_replies is 0` | 2, after two rounds of refusals |
 
+## Delayed faults halted the network
+
+With all scenarios packed onto 8 cores instead of 32, `catchup` halted for good, with every peer connected. Its logs are gone. A `rejoin` waits for the previous catch-up of its validator, and on 2 cores the faults were tens of seconds late.
+So the empty disks of one group can meet the old disks of another, and 4 of 7 validators without their votes must wait for an operator. Two overlapping faults with empty disks gave the same symptom.
+A `rejoin` that loses votes now waits until fewer than f others have such a loss, and that pair of faults passes.
+
 ## Rejected
 
 - Delaying a reorg until the tip has an anchor. The reorg of `catchup` must fall into a replay, and a deeper one is no easier.

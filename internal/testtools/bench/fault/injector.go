@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/devnet/layout"
@@ -55,6 +57,7 @@ type Injector struct {
 	directions map[edge][]*linkproxy.Direction
 	// resourceLocks delays a fault while the repair of its predecessor is late.
 	resourceLocks map[string]*sync.Mutex
+	voteLosses    *semaphore.Weighted
 	// executable is this program, and controllers has one element for each local node, by index.
 	executable  string
 	controllers map[int]*liar.Controller
@@ -65,6 +68,7 @@ func NewInjector(config Config) (*Injector, error) {
 	i := &Injector{
 		Config: config, proxy: linkproxy.New(), directions: make(map[edge][]*linkproxy.Direction),
 		resourceLocks: make(map[string]*sync.Mutex), controllers: make(map[int]*liar.Controller),
+		voteLosses: semaphore.NewWeighted(int64(config.Schedule.getFaultLimit())),
 	}
 	if err := cmp.Or(i.attachControllers(), i.prepareOperators()); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/pinchain/pinchain/client"
@@ -78,6 +79,11 @@ func (a *rejoin) prepareFault(s *scenario.Scenario, fault *Fault) error {
 
 // applyToProcess writes the fault's record itself.
 func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *supervisor.Validator) error {
+	endVoteLoss, err := a.reserveVoteLoss(ctx, run)
+	if err != nil {
+		return err
+	}
+	defer endVoteLoss()
 	start := record.Now()
 	stopped, err := a.stopValidator(ctx, run, validator)
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
@@ -88,7 +94,7 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	}
 	validator.Config.Sync.Route = a.Route
 	defer func() { validator.Config.Sync.Route = statesync.RouteAuto }()
-	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now()}
+	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now(), endVoteLoss: endVoteLoss}
 	err = validator.Start()
 	run.writeRecord(record.EffectUnavailable, start, validator.Index)
 	if err != nil {
@@ -98,6 +104,15 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 		defer run.writeRecord(record.EffectCorruption, record.Now(), validator.Index)
 	}
 	return observer.observeCatchUp(ctx)
+}
+
+// reserveVoteLoss waits while f validators of this host have not voted since a rejoin took their votes. A slow catch-up delays
+// the next fault of its validator, which could then meet that of another group, and with more than f such losses a network must halt.
+func (a *rejoin) reserveVoteLoss(ctx context.Context, run *faultRun) (release func(), err error) {
+	if a.Disk == diskIntact || a.Disk == diskCorruptIndex || len(run.validators) > run.Schedule.getFaultLimit() {
+		return func() {}, ctx.Err()
+	}
+	return sync.OnceFunc(func() { run.voteLosses.Release(1) }), run.voteLosses.Acquire(ctx, 1)
 }
 
 // extendAbsence keeps a validator down until it has missed the blocks that its route and missed_block_count need.

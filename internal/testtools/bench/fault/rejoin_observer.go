@@ -54,6 +54,8 @@ type rejoinObserver struct {
 	stopped   pinapi.NodeStatus
 	started   *pinapi.NodeStatus
 	startTime time.Time
+	// endVoteLoss is the result of reserveVoteLoss.
+	endVoteLoss func()
 
 	initial, previous networkView
 	// afterReorg is the first view with the latest reorg count.
@@ -129,6 +131,7 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	isIndexBehind := own.Syncing && own.ObserverTip.Height < network.Pin.Height
 	if o.recordFirstTime(&o.figures.VoteMs, network.rejoining.VotedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyVoterCount, isIndexBehind)
+		o.endVoteLoss()
 	}
 	if o.recordFirstTime(&o.figures.LeadMs, network.rejoining.ProposedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyLeaderCount, isIndexBehind)
