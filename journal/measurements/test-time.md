@@ -49,7 +49,7 @@ Both packages of networks ran with the concurrency of 32 cores on 8, with up to 
 | Package | Time | Failures |
 |---|---|---|
 | `test/e2e` | 522 s, 61 CPU minutes | One case, `costly_payloads`: timeouts ended 5 of 6 terms before a transaction's deadline did, and receipts took 7 to 32 s. It now has its own network with 16 reserved cores, and passed twice on 8, with receipts after 9 and 10 s. |
-| `test/scenario` | 915 s, 97 CPU minutes | 2 of 14. `failover` had 547 failed transactions from `costly_payloads` on, while three or four other scenarios ran. `catchup` [halted](../bugs/operations/faults-without-evidence.md#delayed-faults-halted-the-network). |
+| `test/scenario` | 915 s, 97 CPU minutes | 2 of 14. `failover` had 547 failed transactions from `costly_payloads` on, while three other scenarios ran. `catchup` [halted](../bugs/operations/faults-without-evidence.md#delayed-faults-halted-the-network). |
 
 `failover` passed on 8 cores that it shared with two lighter scenarios. It fails somewhere below that, so a host that steals most of the processor time can still fail it.
 The upgrade tests passed while another process held the recorded port of the validator with the replaced key.
