@@ -55,12 +55,12 @@ type NodeStatus struct {
 	RulesVersion uint32 `json:"rulesVersion"`
 	// MaxRulesVersion is the highest version that the node's program implements. A network below it keeps the bugs that it fixes.
 	MaxRulesVersion uint32 `json:"maxRulesVersion"`
-	// Syncing means that the node refuses reads, and that the values below may be old.
+	// Syncing means that the node refuses reads of the state, and that the values below may be old.
 	Syncing bool       `json:"syncing"`
 	Sync    SyncStatus `json:"sync"`
 	// SyncingReason, if present, is the error with which the node refuses reads. It says what the node waits for.
 	SyncingReason string `json:"syncingReason,omitempty"`
-	// Late means that the node executes blocks after most validators, so its receipts are late.
+	// Late means that the node executes blocks after most validators, so its reads of the state are late.
 	Late bool `json:"late"`
 	// CertifiedHeight is the height of the latest block: the highest with a checkpoint certificate.
 	// It is 0 between a start of the node and its first certificate.

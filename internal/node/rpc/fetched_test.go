@@ -124,6 +124,9 @@ func TestSlowNodeAnswersNothingThatNeedsTheLatestState(t *testing.T) {
 	peer, sender, delegating := node.peer, node.Accounts[0].Address, node.Accounts[3].Address
 	user := crypto.PubkeyToAddress(mustSucceed(crypto.GenerateKey())(t).PublicKey)
 	register := peer.deployRegister()
+	node.followPeer()
+	// The authorization below would make this wait too.
+	require.True(t, client.IsSyncing(getError(node.client.PendingNonceAt(t.Context(), *register))), "the nonce of a new contract")
 	peer.commitBlock(peer.signPayment(peer.Accounts[1], user, 1, 1))
 	authorization := mustSucceed(types.SignSetCode(node.Accounts[3].Key, types.SetCodeAuthorization{Address: *register}))(t)
 	delegation := mustSucceed(peer.fillTransaction(jsonObject{"to": sender, "authorizationList": []any{authorization}}))(t)
@@ -136,7 +139,6 @@ func TestSlowNodeAnswersNothingThatNeedsTheLatestState(t *testing.T) {
 		"a fee history":                  {"eth_feeHistory", 1, "latest"},
 		"a call":                         {"eth_call", jsonObject{"to": register}},
 		"the state at a fetched height":  {"eth_getCode", register, hexutil.Uint64(node.fetchedHeight.Load())},
-		"the nonce of a new contract":    {"eth_getTransactionCount", register, "pending"},
 		"the nonce of an authority":      {"eth_fillTransaction", jsonObject{"from": delegating, "to": sender}},
 		"an estimate that fails here":    {"eth_estimateGas", jsonObject{"from": user, "to": sender, "value": "0x1"}},
 		"a filled estimate that fails":   {"eth_fillTransaction", jsonObject{"from": user, "to": sender, "value": "0x1", "nonce": "0x0"}},
