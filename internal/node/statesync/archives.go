@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
@@ -29,7 +30,7 @@ func (s *Syncer) watchArchives(ctx context.Context) error {
 func (s *Syncer) checkArchives(ctx context.Context) {
 	archiveCount, expectedCount := 0, min(sufficientArchiveCount, s.config.Network.ValidatorSet.WeakQuorum())
 	peers := slices.Concat(s.config.Mesh.ListConnectedPeers(), p2p.Followers{Mesh: s.config.Mesh}.ListConnectedPeers())
-	for _, report := range pollPeers[*gapReport](ctx, s, s.gapReportService, peers, buildEmptyRequest) {
+	for _, report := range peerpoll.PollPeers[*gapReport](ctx, s.config.Logger, s.gapReportService, peers, buildEmptyRequest) {
 		// A follower reports the heights above its head as a gap.
 		if report != nil && report.RetainedBlocks == 0 && len(report.Payloads.LimitHeights(s.getPruneLimit())) == 0 {
 			archiveCount++

@@ -21,7 +21,7 @@ func TestPruningNodeReportsTooFewArchives(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 1)
-			h.extendSource(20)
+			h.ExtendSource(20)
 			h.copyPayloads(20)
 			for height := range protocol.Height(20) {
 				payload, err := h.joiner.config.Payloads.GetPayload(height + 1)

@@ -20,11 +20,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// The doubling pause after a failure has these limits. That for history is short, because one attempt asks at most 8 peers.
-const (
-	maxHistoryRetryInterval  = 20 * time.Second
-	maxSnapshotRetryInterval = 5 * time.Minute
-)
+// maxHistoryRetryInterval limits the doubling pause after a failure. It is short, because one attempt asks at most 8 peers.
+const maxHistoryRetryInterval = 20 * time.Second
 
 // backoff schedules the retries of a fetch. Its zero value is due.
 type backoff struct {

@@ -12,7 +12,7 @@ import (
 func TestBackfillCountsNoFailureWhileNoPeerIsConnected(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(3)
+	h.ExtendSource(3)
 	require.NoError(t, h.joiner.config.Payloads.SkipTo(h.servers[0].config.Payloads.Last().Load()))
 	var log bytes.Buffer
 	h.joiner.config.Logger = slog.New(slog.NewTextHandler(&log, nil))

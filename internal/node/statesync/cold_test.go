@@ -14,6 +14,8 @@ import (
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
+	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -23,14 +25,14 @@ func TestReplayFetchesThePayloadsOfUnreadableColdFiles(t *testing.T) {
 	const movedHeight = 2 * coldstore.FileBlocks
 	h := newHarness(t, 1)
 	for range movedHeight + 1 {
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
 		require.NoError(t, h.servers[0].config.Payloads.Append(payload))
 		require.NoError(t, h.joiner.config.Payloads.Append(payload))
-		h.source.ExecutePayload(payload)
+		h.Source.ExecutePayload(payload)
 	}
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(t, h.joiner.config.Payloads.MovePayloads(t.Context(), movedHeight))
-	require.NoError(t, h.payloadFS.RemoveAll(coldDirectory))
+	require.NoError(t, h.Empty.PayloadFS.RemoveAll(statesynctest.ColdDirectory))
 
 	h.joiner.selector.route = RouteReplay
 	h.startSyncers(h.servers[0], h.joiner)
@@ -42,17 +44,17 @@ func TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists(t *testin
 	h := newHarness(t, 1)
 	payloads := h.joiner.config.Payloads
 	for range coldstore.FileBlocks + 1 {
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
 		require.NoError(t, h.servers[0].config.Payloads.Append(payload))
 		require.NoError(t, payloads.Append(payload))
-		h.source.ExecutePayload(payload)
+		h.Source.ExecutePayload(payload)
 	}
 	h.joiner.selector.route = RouteReplay
 	h.startSyncers(h.servers[0], h.joiner)
 	h.waitForJoiner()
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(t, payloads.MovePayloads(t.Context(), coldstore.FileBlocks))
-	require.NoError(t, h.payloadFS.RemoveAll(coldDirectory))
+	require.NoError(t, h.Empty.PayloadFS.RemoveAll(statesynctest.ColdDirectory))
 
 	require.NoError(t, h.joiner.checkColdFiles())
 	status := h.joiner.GetStatus()
@@ -61,7 +63,7 @@ func TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists(t *testin
 	neededPayloads, _ := h.joiner.listNeededGaps()
 	require.Empty(t, neededPayloads)
 
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(t, h.joiner.checkColdFiles())
 	h.waitForJoiner()
 	_, err := payloads.GetPayload(1)
@@ -75,18 +77,18 @@ func TestNewDatabaseRestoresBlocksFromItsColdFilesAboveAMissingOne(t *testing.T)
 	server := h.servers[0].config
 	// Other databases write the cold files of the joiner, of which only the second remains. The servers keep only headers.
 	h.leaveColdPayloads(movedHeight)
-	h.source.Config.ColdDirectory = h.receiptDirectory
-	h.source.Reopen()
-	require.NoError(t, h.source.Chain.MoveReceipts(t.Context(), movedHeight))
-	h.source.Config.ColdDirectory = t.TempDir()
-	h.source.Reopen()
+	h.Source.Config.ColdDirectory = h.ReceiptDirectory
+	h.Source.Reopen()
+	require.NoError(t, h.Source.Chain.MoveReceipts(t.Context(), movedHeight))
+	h.Source.Config.ColdDirectory = t.TempDir()
+	h.Source.Reopen()
 	lost := gaps.Set{gaps.AlignRange(1, coldstore.FileBlocks), gaps.AlignRange(movedHeight, coldstore.FileBlocks)}
 	for _, heights := range lost {
 		getPath := func(directory, name string) string {
 			return filepath.Join(directory, fmt.Sprintf("%x/%s/000000/%012d-%012d.zip", server.Network.GenesisHash[:8], name, heights.First, heights.Last))
 		}
-		require.NoError(t, h.payloadFS.Remove(getPath(coldDirectory, "payloads")))
-		require.NoError(t, os.Remove(getPath(h.receiptDirectory, "receipts")))
+		require.NoError(t, h.Empty.PayloadFS.Remove(getPath(statesynctest.ColdDirectory, "payloads")))
+		require.NoError(t, os.Remove(getPath(h.ReceiptDirectory, "receipts")))
 	}
 	h.replaceSourceChain()
 
@@ -98,32 +100,29 @@ func TestNewDatabaseRestoresBlocksFromItsColdFilesAboveAMissingOne(t *testing.T)
 
 // replaceSourceChain follows a Reopen of source, before any Syncer runs.
 func (h *harness) replaceSourceChain() {
-	for _, syncer := range append(h.servers, h.joiner) {
-		if syncer != h.joiner {
-			syncer.config.Chain = h.source.Chain
-		}
-		tracker := fakeTracker{syncer.config.Chain, h.source.Chain, syncer.config.Payloads}
-		syncer.config.Checkpoints, syncer.config.Readiness = tracker, tracker
-		syncer.server.config, syncer.orphans.config = syncer.config, syncer.config
+	h.Current.Chain = h.Source.Chain
+	for _, stores := range []*statesynctest.Stores{&h.Current, &h.Empty} {
+		stores.Tracker = statesynctest.NewTracker(stores.Chain, h.Source.Chain, stores.Payloads)
 	}
+	h.createSyncers()
 }
 
 // leaveColdPayloads extends source to the next snapshot above movedHeight. Only cold files of joiner keep the payloads up to movedHeight.
 func (h *harness) leaveColdPayloads(movedHeight protocol.Height) {
 	server := h.servers[0].config
-	lostLog, err := payloadlog.Open(h.payloadFS, "lost", coldDirectory, server.Network, server.Logger)
+	lostLog, err := payloadlog.Open(h.Empty.PayloadFS, "lost", statesynctest.ColdDirectory, server.Network, server.Logger)
 	require.NoError(h.t, err)
-	for height := range movedHeight + snapshotInterval - movedHeight%snapshotInterval {
+	for height := range movedHeight + snapshot.Interval - movedHeight%snapshot.Interval {
 		var transactions [][]byte
 		if height%500 == 0 {
-			transactions = append(transactions, h.source.SignCall(h.source.Accounts[0], nil, nil))
+			transactions = append(transactions, h.Source.SignCall(h.Source.Accounts[0], nil, nil))
 		}
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin, transactions...).Seal()
+		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin, transactions...).Seal()
 		require.NoError(h.t, server.Payloads.Append(payload))
 		require.NoError(h.t, lostLog.Append(payload))
-		h.source.ExecutePayload(payload)
+		h.Source.ExecutePayload(payload)
 	}
-	require.NoError(h.t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(h.t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(h.t, lostLog.MovePayloads(h.t.Context(), movedHeight))
 	require.NoError(h.t, lostLog.Close())
 	require.NoError(h.t, server.Payloads.PrunePayloads(movedHeight))
@@ -133,8 +132,8 @@ func TestColdPayloadsThatAllPeersHavePrunedAreReplayedBeforeASnapshot(t *testing
 	t.Parallel()
 	h := newHarness(t, 1)
 	h.leaveColdPayloads(coldstore.FileBlocks)
-	require.NoError(t, h.source.Chain.PruneBlocks(100))
-	epochEnd := h.joiner.config.Payloads.FindColdContinuation(h.source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: 50})
+	require.NoError(t, h.Source.Chain.PruneBlocks(100))
+	epochEnd := h.joiner.config.Payloads.FindColdContinuation(h.Source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: 50})
 	require.NoError(t, h.joiner.config.Payloads.SkipTo(epochEnd))
 	h.startSyncers(append(h.servers, h.joiner)...)
 	require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
@@ -151,7 +150,7 @@ func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
 			h.leaveColdPayloads(coldstore.FileBlocks)
 			log := h.joiner.config.Payloads
 			for height := range restoredCount {
-				require.NoError(t, log.Append(log.FindColdContinuation(h.source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: height + 1})))
+				require.NoError(t, log.Append(log.FindColdContinuation(h.Source.Network.GenesisPayload().Hash, gaps.Range{First: 1, Last: height + 1})))
 			}
 			h.startReplayBesideEmptyPeer(coldstore.FileBlocks)
 			require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
@@ -163,11 +162,11 @@ func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
 func TestBlockOfAnotherHistoryBelowASnapshotStopsTheNode(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+	payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
 	require.NoError(t, h.joiner.config.Payloads.Append(payload))
 	_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
 	require.NoError(t, err)
-	h.extendSource(2 * snapshotInterval)
+	h.ExtendSource(2 * snapshot.Interval)
 	h.startSyncers(h.servers...)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

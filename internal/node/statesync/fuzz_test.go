@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
@@ -15,7 +16,7 @@ import (
 // FuzzMessageCost passes one input to every service, and to the decoder of the replies that no hash protects.
 func FuzzMessageCost(f *testing.F) {
 	h := newHarness(f, 1)
-	h.extendSource(3)
+	h.ExtendSource(3)
 	s := h.servers[0].server
 	s.config.Logger = slog.New(slog.DiscardHandler)
 	for _, limiter := range []*rate.Limiter{s.peerHistoryLimiters[1], s.historyLimiter, s.uploadLimiter} {
@@ -24,23 +25,16 @@ func FuzzMessageCost(f *testing.F) {
 	for kind := range kindHeader + 2 {
 		costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(historyRequest{kind, gaps.Range{Last: 3}}))
 	}
-	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP([]offer{{}}))
-	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{statePart, snapshotInterval}))
-	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(offerRequest{2 * statePart, snapshotInterval}))
 	costtest.AddRLPSeeds(f, protocol.MustEncodeRLP(gapReport{PruneLimit: 2, Blocks: gaps.Set{{First: 1, Last: 2}}}))
 	f.Fuzz(func(t *testing.T, message []byte) {
-		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, s.serveOffers, s.serveChunk, h.servers[0].serveGapReport} {
+		for _, serve := range []func(quorum.ValidatorIndex, []byte) ([]byte, error){s.serveHistory, h.servers[0].serveGapReport} {
 			_ = costtest.Check(t, len(message), func() error {
 				_, err := serve(1, message)
 				return err
 			})
 		}
 		_ = costtest.Check(t, len(message), func() error {
-			_, err := decodeMessage[[]offer](message)
-			return err
-		})
-		_ = costtest.Check(t, len(message), func() error {
-			_, err := decodeMessage[gapReport](message[:min(len(message), maxGapReportBytes)])
+			_, err := peerpoll.DecodeMessage[gapReport](message[:min(len(message), maxGapReportBytes)])
 			return err
 		})
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -80,7 +81,7 @@ func (s *Syncer) pollGapReports(ctx context.Context) (reports []gapReport) {
 		unserved = unserved.AddRange(gaps.Range{First: 1, Last: s.config.Readiness.GetHeights().Network})
 	}
 	peers := slices.Concat(validators, p2p.Followers{Mesh: s.config.Mesh}.ListConnectedPeers())
-	for _, report := range pollPeers[gapReport](ctx, s, s.gapReportService, peers, buildEmptyRequest) {
+	for _, report := range peerpoll.PollPeers[gapReport](ctx, s.config.Logger, s.gapReportService, peers, buildEmptyRequest) {
 		reports, unserved = append(reports, report), unserved.IntersectSet(report.Payloads)
 	}
 	s.unservedHeight.Store(unserved.GetHighest().Last)

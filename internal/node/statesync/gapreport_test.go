@@ -13,6 +13,9 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
+	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -28,16 +31,16 @@ func (h *harness) deleteSourceRanges(lost gaps.Set) {
 		if lost.CheckStored(height, height) == nil {
 			payload, err := log.GetPayload(height)
 			require.NoError(h.t, err)
-			block, err := h.source.Chain.GetBlock(height)
+			block, err := h.Source.Chain.GetBlock(height)
 			require.NoError(h.t, err)
 			payloads, blocks = append(payloads, payload), append(blocks, block)
 		}
 	}
 	require.NoError(h.t, log.PrunePayloads(limit))
-	require.NoError(h.t, h.source.Chain.PruneBlocks(limit))
+	require.NoError(h.t, h.Source.Chain.PruneBlocks(limit))
 	for index := range payloads {
 		require.NoError(h.t, log.BackfillPayloads(payloads[index:index+1]))
-		require.NoError(h.t, h.source.Chain.BackfillBlocks(blocks[index:index+1]))
+		require.NoError(h.t, h.Source.Chain.BackfillBlocks(blocks[index:index+1]))
 	}
 }
 
@@ -45,7 +48,7 @@ func TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent(t *testing.T) {
 	t.Parallel()
 	lost := gaps.Set{{First: 6, Last: 8}, {First: 15, Last: 20}}
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
+	h.ExtendSource(snapshot.Interval)
 	h.deleteSourceRanges(lost)
 	h.startSyncers(append(h.servers, h.joiner)...)
 	require.EqualValues(t, 21, h.giveUpMissingBlocks(lost, lost).FirstRetainedHeight)
@@ -53,7 +56,7 @@ func TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent(t *testing.T) {
 	require.Equal(t, lost, h.joiner.config.Payloads.ListGaps())
 
 	restarted := h.joiner.config
-	restarted.Mesh = p2ptest.NewCluster(t, h.source.Fixture).Meshes[0]
+	restarted.Mesh = p2ptest.NewCluster(t, h.Source.Fixture).Meshes[0]
 	require.EqualValues(t, 21, New(restarted).GetStatus().FirstRetainedHeight, "the record outlasts the epoch and the process")
 }
 
@@ -63,19 +66,19 @@ func TestValidatorThatLostTheLastCopyOfAColdFileWaitsForItsOperator(t *testing.T
 	h := newHarness(t, 1)
 	payloads := h.joiner.config.Payloads
 	for range coldstore.FileBlocks + 1 {
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
+		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
 		require.NoError(t, h.servers[0].config.Payloads.Append(payload))
-		h.source.ExecutePayload(payload)
+		h.Source.ExecutePayload(payload)
 	}
 	h.copyPayloads(coldstore.FileBlocks + 1)
 	h.pruneSource(prunedHeight)
 	h.joiner.selector.route = RouteReplay
 	h.startSyncers(h.joiner)
 	h.waitForJoiner()
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(t, payloads.MovePayloads(t.Context(), coldstore.FileBlocks))
-	require.NoError(t, h.payloadFS.RemoveAll(coldDirectory))
-	require.NoError(t, h.payloadFS.MkdirAll(coldDirectory, 0o700))
+	require.NoError(t, h.Empty.PayloadFS.RemoveAll(statesynctest.ColdDirectory))
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
 	require.NoError(t, h.joiner.checkColdFiles())
 
 	status := h.giveUpMissingBlocks(gaps.Set{{First: 1, Last: prunedHeight}}, nil)
@@ -96,7 +99,7 @@ func TestGapReportRefusesInvalidSets(t *testing.T) {
 	}
 	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, 1 << 62, largest, largest, largest})), maxGapReportBytes)
 	for _, invalid := range []gaps.Set{{{Last: 1}}, {{First: 2, Last: 1}}, {pruned[0], pruned[0]}, {{First: 1, Last: 1 << 63}}, largest.AddSet(pruned)} {
-		_, err := decodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
+		_, err := peerpoll.DecodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
 		require.ErrorIs(t, err, errkind.ErrInvalid)
 	}
 }
@@ -112,16 +115,16 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 	t.Parallel()
 	h := newHarness(t, 1, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 })
 	for range params.HistoryServeWindow + 30 {
-		payload := h.source.NewPayload(h.source.GetHeadPayload(), h.pin).Seal()
-		h.source.ExecutePayload(payload)
+		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
+		h.Source.ExecutePayload(payload)
 		if payload.Height <= 20 {
 			_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
 			require.NoError(t, err)
 		}
 	}
-	h.source.Reopen() // This empties the block cache.
+	h.Source.Reopen() // This empties the block cache.
 	s := h.servers[0]
-	s.config.Chain = h.source.Chain
+	s.config.Chain = h.Source.Chain
 	require.NoError(t, s.config.Chain.PruneBlocks(20)) // Only the joiner keeps these headers.
 	s.config.Checkpoints = certificatelessTracker{s.config.Checkpoints}
 
@@ -146,8 +149,8 @@ func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.
 func TestGivenUpBlocksReturnOnceAPeerHoldsThem(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
-	block, err := h.source.Chain.GetBlock(10)
+	h.ExtendSource(snapshot.Interval)
+	block, err := h.Source.Chain.GetBlock(10)
 	require.NoError(t, err)
 	payload, err := h.servers[0].config.Payloads.GetPayload(10)
 	require.NoError(t, err)
@@ -157,7 +160,7 @@ func TestGivenUpBlocksReturnOnceAPeerHoldsThem(t *testing.T) {
 	h.giveUpMissingBlocks(lost, lost)
 
 	require.NoError(t, h.servers[0].config.Payloads.BackfillPayloads([]*protocol.SealedPayload{payload}))
-	require.NoError(t, h.source.Chain.BackfillBlocks([]*execution.Block{block}))
+	require.NoError(t, h.Source.Chain.BackfillBlocks([]*execution.Block{block}))
 	h.waitForJoiner()
 	require.Zero(t, h.joiner.GetStatus().FirstRetainedHeight)
 }
@@ -173,7 +176,7 @@ func (f fixedCoverage) ListUnprovableBlocks() gaps.Set { return f.unprovable }
 func TestMissingCertificatesCountUntilTheyAreGivenUp(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(30)
+	h.ExtendSource(30)
 	s, lost := h.servers[0], gaps.Set{{First: 1, Last: 10}}
 	s.config.Checkpoints = fixedCoverage{s.config.Checkpoints, lost}
 	require.Equal(t, pinapi.StageBackfilling, s.GetStatus().Stage)

@@ -2,8 +2,10 @@ package statesync
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,12 +19,17 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
+	// targetChunkBytes takes 8 ms at 1 Gbit/s, so a reply barely delays a proposal on the same link.
+	targetChunkBytes = 1 << 20
+	// historyRateDivisor gives the part of the upload limit that backfill can take, and the part of that for one validator.
+	historyRateDivisor = 4
 	// A reply ends with the item that reaches targetChunkBytes or maxHistoryItems.
 	maxHistoryItems = 256
 	// maxHistoryDelay bounds the wait for the upload limits. It is below the timeout of a request.
@@ -56,9 +63,32 @@ type historyRequest struct {
 	Heights gaps.Range
 }
 
+// server answers the requests for history.
+type server struct {
+	config                        Config
+	uploadLimiter, historyLimiter *rate.Limiter
+	// peerHistoryLimiters is indexed by peer.
+	peerHistoryLimiters []*rate.Limiter
+	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
+	historyMutex sync.Mutex
+}
+
+func newServer(config Config) *server {
+	bytesPerSecond := rate.Limit(config.ServeMiBPerSecond) * (1 << 20)
+	s := &server{
+		config:         config,
+		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetChunkBytes),
+		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetChunkBytes),
+	}
+	for range config.Network.ValidatorSet.Size() + p2p.MaxFollowers {
+		s.peerHistoryLimiters = append(s.peerHistoryLimiters, rate.NewLimiter(s.historyLimiter.Limit()/historyRateDivisor, 2*targetChunkBytes))
+	}
+	return s
+}
+
 // serveHistory charges a reply to the later requests, so that no item is too large for the request's timeout.
 func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
-	request, err := decodeMessage[historyRequest](encoding)
+	request, err := peerpoll.DecodeMessage[historyRequest](encoding)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +197,7 @@ func (s *Syncer) fetchHeaders(ctx context.Context, heights gaps.Range, lastHash 
 // fetchPayloads returns the highest payloads of heights in descending order. The first has lastHash.
 func (s *Syncer) fetchPayloads(ctx context.Context, heights gaps.Range, lastHash common.Hash) ([]*protocol.SealedPayload, error) {
 	decodePayload := func(encoding []byte, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, common.Hash, error) {
-		if hashChunk(encoding) != hash {
+		if sha256.Sum256(encoding) != hash {
 			return nil, hash, errkind.Invalidf("payload %d does not match hash %s", height, hash)
 		}
 		payload, err := s.config.Network.Epochs.GetByHeight(height).DecodePayload(encoding)
@@ -184,6 +214,16 @@ func (s *Syncer) fetchBlocks(ctx context.Context, heights gaps.Range, lastHash c
 	getPayload func(protocol.Height) (*protocol.SealedPayload, error),
 ) ([]*execution.Block, error) {
 	return s.fetchBlocksWith(ctx, s.historyFetcher, heights, lastHash, getPayload, s.config.Chain.DecodeBlock)
+}
+
+// FetchBlock returns the block of payload, which has hash.
+func (s *Syncer) FetchBlock(ctx context.Context, hash common.Hash, payload *protocol.SealedPayload) (*execution.Block, error) {
+	heights := gaps.Range{First: payload.Height, Last: payload.Height}
+	blocks, err := s.fetchBlocks(ctx, heights, hash, func(protocol.Height) (*protocol.SealedPayload, error) { return payload, nil })
+	if err != nil {
+		return nil, err
+	}
+	return blocks[0], nil
 }
 
 // FetchUnexecutedBlocks returns the highest blocks of heights in descending order, without their senders. The first has lastHash.

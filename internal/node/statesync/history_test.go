@@ -42,15 +42,15 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 	})
 	var transactions [][]byte
 	for nonce := range *loggingTransactionCount {
-		transactions = append(transactions, h.source.SignTransaction(h.source.Accounts[0], &types.DynamicFeeTx{
+		transactions = append(transactions, h.Source.SignTransaction(h.Source.Accounts[0], &types.DynamicFeeTx{
 			Nonce: nonce, Gas: params.MaxTxGas, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &logger,
 		}))
 	}
-	unmetered := h.source.NewPayload(h.source.GetHeadPayload(), nil, transactions...)
+	unmetered := h.Source.NewPayload(h.Source.GetHeadPayload(), nil, transactions...)
 	unmetered.RulesVersion = 1
 	payload := unmetered.Seal()
-	expected := h.source.ExecutePayload(payload)
-	require.Greater(t, uint64(len(execution.EncodeBlock(expected))), h.source.Network.Limits.Gas/params.LogDataGas*9/10)
+	expected := h.Source.ExecutePayload(payload)
+	require.Greater(t, uint64(len(execution.EncodeBlock(expected))), h.Source.Network.Limits.Gas/params.LogDataGas*9/10)
 
 	// At this rate the block takes far longer than a request's timeout.
 	for _, syncer := range h.servers {
@@ -102,7 +102,7 @@ func TestValidatorThatSendsShortHistoryRepliesLosesItsRank(t *testing.T) {
 	t.Parallel()
 	const blockCount = 5
 	h := newHarness(t, 1)
-	h.extendSource(blockCount)
+	h.ExtendSource(blockCount)
 	heights := gaps.Range{First: 1, Last: blockCount}
 	items, err := h.servers[0].server.readHistoryItems(historyRequest{kindHeader, heights})
 	require.NoError(t, err)
@@ -111,7 +111,7 @@ func TestValidatorThatSendsShortHistoryRepliesLosesItsRank(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h.joiner.historyFetcher = peerfetch.New(service, service)
 		countFetchedHeaders := func() int {
-			headers, err := h.joiner.fetchHeaders(t.Context(), heights, h.source.Chain.Head().Load().Hash())
+			headers, err := h.joiner.fetchHeaders(t.Context(), heights, h.Source.Chain.Head().Load().Hash())
 			require.NoError(t, err)
 			return len(headers)
 		}

@@ -21,11 +21,11 @@ var lostReorg = system.Reorg{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainh
 // startOrphanBackfill starts that of a current validator that has listed reorg as its only one.
 func (h *harness) startOrphanBackfill(reorg system.Reorg) *Syncer {
 	b := &h.servers[0].orphans
-	h.extendSource(1)
-	h.pin = h.source.External.MineBlock(h.source.External.MineBlock(h.source.External.Genesis))
-	require.NoError(h.t, b.config.Observer.AddCertifiedHeaders(h.pin.ListHeadersAbove(0)))
-	h.extendSource(2)
-	require.EqualValues(h.t, 1, h.source.GetHeadPayload().Pin.ReorgCount)
+	h.ExtendSource(1)
+	h.Pin = h.Source.External.MineBlock(h.Source.External.MineBlock(h.Source.External.Genesis))
+	require.NoError(h.t, b.config.Observer.AddCertifiedHeaders(h.Pin.ListHeadersAbove(0)))
+	h.ExtendSource(2)
+	require.EqualValues(h.t, 1, h.Source.GetHeadPayload().Pin.ReorgCount)
 	b.reorgs = []system.Reorg{reorg}
 	h.cluster.Start()
 	var running sync.WaitGroup

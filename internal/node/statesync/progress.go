@@ -88,7 +88,7 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
 	state, report := s.config.Readiness.GetState(), s.ReportHistory()
 	status := s.getStage(state, report.Missing.ListBlocks().CountHeights())
-	status.State, status.SnapshotHeight, status.History = state, s.installedHeight.Load(), report.FormatRanges()
+	status.State, status.SnapshotHeight, status.History = state, s.snapshots.GetInstalledHeight(), report.FormatRanges()
 	status.CachedQueryCount = observer.History{Observer: s.config.Observer}.CountReplayCacheHits()
 	status.HasFewArchives = s.hasFewArchives.Load()
 	status.MissingBlockCount = report.ListAbsent().ListBlocks().CountHeights()

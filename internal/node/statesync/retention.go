@@ -5,11 +5,15 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxReplayStall is the time without an executed or indexed block after which replay cannot save the history either.
 const maxReplayStall = 2 * time.Minute
+
+// maxRetentionWait is the time after which RouteSnapshot replays, if no peer retains the blocks that a snapshot would skip.
+const maxRetentionWait = 10 * time.Second
 
 // skipGuard is the state of maySkipBlocks.
 type skipGuard struct {
@@ -42,7 +46,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.refusedSince = time.Now()
 		s.config.Logger.Info("replaying instead of taking a snapshot, because too few validators retain the blocks that it would skip", "executed_height", executedHeight)
 	}
-	if time.Since(guard.refusedSince) > builderTimeout {
+	if time.Since(guard.refusedSince) > maxRetentionWait {
 		s.hasSnapshotFailed.Store(true)
 	}
 	return time.Since(guard.advancedAt) > maxReplayStall
@@ -59,7 +63,7 @@ func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.
 		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
 	}
 	// The zero report of a failed request would claim every block, so the replies are pointers.
-	for _, report := range pollPeers[*gapReport](ctx, s, s.gapReportService, s.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
+	for _, report := range peerpoll.PollPeers[*gapReport](ctx, s.config.Logger, s.gapReportService, s.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
 		if report != nil && report.retainsBlocksAbove(unneededHeight, s.config.RetainedBlocks) {
 			missingCount--
 			if missingCount == 0 {

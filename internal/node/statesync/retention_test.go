@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -22,8 +23,8 @@ func (h *harness) copyPayloads(payloadCount protocol.Height) {
 func TestUnprunedNodeReplaysThePayloadsThatItsPeersHavePruned(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
-	h.copyPayloads(snapshotInterval)
+	h.ExtendSource(snapshot.Interval)
+	h.copyPayloads(snapshot.Interval)
 	h.pruneSource(10)
 	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
 	h.startSyncers(append(h.servers, h.joiner)...)
@@ -38,7 +39,7 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	// Each call has its own nodes, because a server may still answer a request of the previous one.
 	maySkip := func(own uint64, peers ...uint64) bool {
 		h = newHarness(t, 1)
-		h.extendSource(20)
+		h.ExtendSource(20)
 		h.joiner.config.RetainedBlocks = own
 		for index, server := range h.servers {
 			server.config.RetainedBlocks = peers[index]
@@ -66,7 +67,7 @@ func TestPayloadIsUnservedOnlyIfEveryPeerLacksIt(t *testing.T) {
 	t.Parallel()
 	for expected, retentions := range map[protocol.Height][]uint64{0: {10, 10, 0}, 5: {10, 10, 15}} {
 		h := newHarness(t, 1)
-		h.extendSource(20)
+		h.ExtendSource(20)
 		for index, server := range h.servers {
 			server.config.RetainedBlocks = retentions[index]
 		}

@@ -33,7 +33,7 @@ func TestGapThatBlocksExecutionIsRetriedDuringTheBackoff(t *testing.T) {
 	t.Parallel()
 	const failureCount = 5
 	h := newHarness(t, 1)
-	h.extendSource(3)
+	h.ExtendSource(3)
 	require.NoError(t, h.joiner.config.Payloads.SkipTo(h.servers[0].config.Payloads.Last().Load()))
 	require.EqualValues(t, 2, h.joiner.GetStatus().MissingBlockCount)
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
@@ -63,7 +65,7 @@ type routeSelector struct {
 
 // isBehind reports whether a snapshot height lies between this node and the network, however both are aligned.
 func (r *routeSelector) isBehind() bool {
-	return r.observed.executed.countRemaining() >= snapshotInterval
+	return r.observed.executed.countRemaining() >= snapshot.Interval
 }
 
 // observeReplay updates the estimate of replay's duration. Execution and indexing overlap, and
@@ -98,26 +100,26 @@ func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
 		return false
 	}
 	snapshotDuration := delay + installDuration + time.Duration(r.snapshotBytes)*(time.Second/snapshotBytesPerSecond)
-	isFaster := r.replayDuration > snapshotDuration && r.observed.executed.countRemaining()-r.residualLag >= snapshotInterval
+	isFaster := r.replayDuration > snapshotDuration && r.observed.executed.countRemaining()-r.residualLag >= snapshot.Interval
 	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster
 }
 
-// shouldInstall counts only the blocks that selected skips. The state that follows an index is selected later.
-func (r *routeSelector) shouldInstall(selected *manifest) bool {
+// shouldInstall counts only the blocks that the snapshot at height skips. The state that follows an index is selected later.
+func (r *routeSelector) shouldInstall(kind snapshot.Kind, height protocol.Height) bool {
 	skipping, executed := *r, r.observed.executed
-	if selected.Part == statePart && r.replayDuration != stalledDuration && r.isBehind() {
-		skippedCount := progress{executed.done, min(uint64(selected.Height), executed.total)}.countRemaining()
+	if kind == snapshot.KindState && r.replayDuration != stalledDuration && r.isBehind() {
+		skippedCount := progress{executed.done, min(uint64(height), executed.total)}.countRemaining()
 		skipping.replayDuration = r.replayDuration / time.Duration(executed.countRemaining()) * time.Duration(skippedCount)
 	}
-	return selected.Part == r.selectFirstPart() && skipping.prefersSnapshot(0)
+	return kind == r.selectFirstKind() && skipping.prefersSnapshot(0)
 }
 
-// selectFirstPart returns the part with which a download starts.
-func (r *routeSelector) selectFirstPart() part {
+// selectFirstKind returns the snapshot with which a download starts.
+func (r *routeSelector) selectFirstKind() snapshot.Kind {
 	if r.needsIndex {
-		return 0
+		return snapshot.KindIndex
 	}
-	return statePart
+	return snapshot.KindState
 }
 
 // recordInstallation makes the blocks that follow a snapshot a new decision, whatever route was configured.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 )
 
 func TestRouteSelection(t *testing.T) {
@@ -18,7 +19,7 @@ func TestRouteSelection(t *testing.T) {
 		expectsSnapshot                                bool
 	}{
 		"short pause":                      {localLag: 3000, localRate: 300},
-		"slow node near the network":       {localLag: snapshotInterval - 1},
+		"slow node near the network":       {localLag: snapshot.Interval - 1},
 		"long local backlog":               {localLag: 200_000, localRate: 50, expectsSnapshot: true},
 		"peers have pruned the payloads":   {localLag: 3000, externalLag: 10, externalRate: 1, expectsSnapshot: true},
 		"execution waits for a fast index": {localLag: 200, externalLag: 1000, externalRate: 70},
@@ -41,11 +42,11 @@ func TestRouteSelection(t *testing.T) {
 }
 
 func TestIndexIsDownloadedOnlyIfIndexingTakesLong(t *testing.T) {
-	for externalLag, expected := range map[uint64]part{0: statePart, 500: statePart, 20_000: 0} {
+	for externalLag, expected := range map[uint64]snapshot.Kind{0: snapshot.KindState, 500: snapshot.KindState, 20_000: snapshot.KindIndex} {
 		var selector routeSelector
 		selector.observeReplay(time.Unix(0, 0), replayProgress{indexed: progress{500, 1000 + externalLag}})
 		selector.observeReplay(time.Unix(5, 0), replayProgress{indexed: progress{1000, 1000 + externalLag}})
-		require.Equal(t, expected, selector.selectFirstPart(), "external lag %d", externalLag)
+		require.Equal(t, expected, selector.selectFirstKind(), "external lag %d", externalLag)
 	}
 }
 
@@ -63,8 +64,8 @@ func TestStateThatSkipsFewBlocksIsNotInstalled(t *testing.T) {
 	var selector routeSelector
 	selector.observeReplay(time.Unix(0, 0), replayProgress{executed: progress{7590, 7950}, indexed: progress{9, 9}})
 	selector.observeReplay(time.Unix(5, 0), replayProgress{executed: progress{7640, 8000}, indexed: progress{9, 9}})
-	require.False(t, selector.shouldInstall(&manifest{Height: 7680, Part: statePart}))
-	require.True(t, selector.shouldInstall(&manifest{Height: 7936, Part: statePart}))
+	require.False(t, selector.shouldInstall(snapshot.KindState, 7680))
+	require.True(t, selector.shouldInstall(snapshot.KindState, 7936))
 }
 
 func TestPauseDoesNotCountAsSlowReplay(t *testing.T) {
@@ -102,7 +103,7 @@ func TestInvalidSettingsNameTheirKey(t *testing.T) {
 func TestConfiguredRouteYieldsToWhatTheNodeNeeds(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(1)
+	h.ExtendSource(1)
 	for name, test := range map[string]struct {
 		configured, expected Route
 		edit                 func(*Config)

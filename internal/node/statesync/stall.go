@@ -103,7 +103,7 @@ func (s *Syncer) skipToCertifiedPayload(ctx context.Context, finalizedHeight, ne
 	if err != nil {
 		return 0, err
 	}
-	payload, err := s.fetchSkipTarget(ctx, certified.Height, header.MixDigest)
+	payload, err := s.FetchSkipTarget(ctx, certified.Height, header.MixDigest)
 	if err != nil {
 		return 0, err
 	}
@@ -112,8 +112,8 @@ func (s *Syncer) skipToCertifiedPayload(ctx context.Context, finalizedHeight, ne
 	return payload.Height, s.config.Payloads.SkipTo(payload)
 }
 
-// fetchSkipTarget returns the payload with hash, if consensus could verify its child.
-func (s *Syncer) fetchSkipTarget(ctx context.Context, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, error) {
+// FetchSkipTarget returns the payload with hash, if consensus could verify its child.
+func (s *Syncer) FetchSkipTarget(ctx context.Context, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, error) {
 	payloads, err := s.fetchPayloads(ctx, gaps.Range{First: height, Last: height}, hash)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -20,16 +21,16 @@ func (h *harness) waitForStatus(condition func(pinapi.SyncStatus) bool) {
 // pruneSource deletes the blocks up to limit.
 func (h *harness) pruneSource(limit protocol.Height) {
 	require.NoError(h.t, h.servers[0].config.Payloads.PrunePayloads(limit))
-	require.NoError(h.t, h.source.Chain.PruneBlocks(limit))
+	require.NoError(h.t, h.Source.Chain.PruneBlocks(limit))
 	for _, server := range h.servers {
-		server.config.RetainedBlocks = uint64(h.source.Chain.Head().Load().Height() - limit)
+		server.config.RetainedBlocks = uint64(h.Source.Chain.Head().Load().Height() - limit)
 	}
 }
 
 func TestReplayNeedsNoFinalizationFromConsensus(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(20)
+	h.ExtendSource(20)
 	h.startSyncers(h.servers[0], h.joiner)
 	h.waitForJoiner()
 	require.Zero(t, h.joiner.GetStatus().SnapshotHeight)
@@ -38,7 +39,7 @@ func TestReplayNeedsNoFinalizationFromConsensus(t *testing.T) {
 func TestReplayReportsThatAllPeersHavePruned(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(20)
+	h.ExtendSource(20)
 	h.pruneSource(10)
 	h.joiner.config.Route = RouteReplay
 	h.startSyncers(h.joiner)
@@ -70,7 +71,7 @@ func (h *harness) startReplayBesideEmptyPeer(pruneLimit protocol.Height) {
 func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(20)
+	h.ExtendSource(20)
 	for height := range protocol.Height(12) {
 		payload, err := h.servers[0].config.Payloads.GetPayload(height + 1)
 		require.NoError(t, err)
@@ -86,7 +87,7 @@ func TestReplayWithALostPayloadLogNeedsNoPayloadThatItHasExecuted(t *testing.T) 
 func TestHistoryThatAllPeersHavePrunedIsMissingUntilItIsGivenUp(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
+	h.ExtendSource(snapshot.Interval)
 	h.pruneSource(10)
 	h.startSyncers(append(h.servers, h.joiner)...)
 	pruned := gaps.Set{{First: 1, Last: 10}}
@@ -106,9 +107,9 @@ func (f fixedState) GetState() pinapi.NodeState { return f.state }
 func TestBacklogThatTheWholeNetworkSharesIsReportedAsExecuting(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(1)
+	h.ExtendSource(1)
 	s := h.servers[0]
-	require.NoError(t, s.config.Payloads.Append(h.source.NewPayload(h.source.GetHeadPayload(), nil).Seal()))
+	require.NoError(t, s.config.Payloads.Append(h.Source.NewPayload(h.Source.GetHeadPayload(), nil).Seal()))
 	for _, state := range []pinapi.NodeState{pinapi.StateBacklog, pinapi.StateSyncing} {
 		s.config.Readiness = fixedState{s.config.Readiness, state}
 		status := s.GetStatus()

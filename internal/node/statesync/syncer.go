@@ -2,8 +2,7 @@
 // and maintains its local history. It also serves snapshots and history to other validators.
 //
 // Replay runs by default, and its speed is measured. When a snapshot would be faster, replay stops,
-// the payload log skips to the snapshot's height, and index and state are replaced in place. The state
-// comes from a later block than the index, because external blocks are cheaper to apply than local ones.
+// the payload log skips to the snapshot's height, and index and state are replaced in place.
 // The skipped payloads and blocks are then backfilled downward along their hash chains.
 //
 // Invariants:
@@ -14,7 +13,6 @@
 //     between them, either route continues.
 //   - A snapshot skips a retained block that no peer retains only if replay cannot derive it.
 //   - Missing history is requested without end. Only the operator gives it up, in Config.GivenUpFile.
-//   - No snapshot is built unless a validator asks for one.
 package statesync
 
 import (
@@ -41,6 +39,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
 	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -50,6 +49,8 @@ import (
 
 // pollInterval is the period of the route decision, and of the search for history to backfill or prune.
 const pollInterval = time.Second
+
+const maxRequestBytes = 32
 
 // Checkpoints is the part of checkpoint.Tracker that a Syncer needs.
 type Checkpoints interface {
@@ -96,10 +97,11 @@ type Config struct {
 
 // Syncer runs execution, and replaces it by a snapshot when that is faster.
 type Syncer struct {
-	config          Config
-	server          *server
-	reporter        reporter
-	installedHeight atomic.Uint64
+	config         Config
+	server         *server
+	reporter       reporter
+	snapshotServer *snapshot.Server
+	snapshots      *snapshot.Client
 	// hasFewArchives is the result of the last checkArchives.
 	hasFewArchives atomic.Bool
 	// unservedHeight is the highest payload that every peer lacked at the last poll, until a peer serves missing history.
@@ -108,8 +110,6 @@ type Syncer struct {
 	givenUp watch.Value[inventory.Ranges]
 	// hasSnapshotFailed is set once the validators have refused a snapshot, or have not delivered it in time.
 	hasSnapshotFailed atomic.Bool
-	// needsAllBuilders is set from a failure of the validators of selectBuilders until the next installation.
-	needsAllBuilders atomic.Bool
 	// hasInstalledChunks is set from an installation until config.Directory is deleted.
 	hasInstalledChunks bool
 	// snapshotRetry lets replay continue after a failed download, because each attempt stops it.
@@ -120,11 +120,11 @@ type Syncer struct {
 	// result, because the only evidence for a block below a gap may be a certificate of retired keys.
 	recordedLinker, storedLinker ancestorLinker
 
-	offerService, chunkService, gapReportService *p2p.Service
-	historyFetcher, nearFetcher                  *peerfetch.Fetcher
-	selector                                     routeSelector
-	orphans                                      orphanBackfill
-	guard                                        skipGuard
+	gapReportService            *p2p.Service
+	historyFetcher, nearFetcher *peerfetch.Fetcher
+	selector                    routeSelector
+	orphans                     orphanBackfill
+	guard                       skipGuard
 }
 
 // New registers with config.Mesh, which must not run yet.
@@ -140,11 +140,14 @@ func New(config Config) *Syncer {
 	openService := func(id p2p.ChannelID, maxReplyBytes int, serve func(quorum.ValidatorIndex, []byte) ([]byte, error)) *p2p.Service {
 		return config.Mesh.OpenService(p2p.ServiceConfig{
 			ID: id, MaxRequestBytes: maxRequestBytes, MaxReplyBytes: maxReplyBytes, Serve: serve,
-			IsOpenToFollowers: true, IsServedByFollowers: id == p2p.ChannelHistory || id == p2p.ChannelGapReport,
+			IsOpenToFollowers: true, IsServedByFollowers: true,
 		})
 	}
-	s.offerService = openService(p2p.ChannelSnapshotOffer, maxOffersBytes, s.server.serveOffers)
-	s.chunkService = openService(p2p.ChannelSnapshotChunk, maxChunkBytes, s.server.serveChunk)
+	s.snapshotServer, s.snapshots = snapshot.Open(snapshot.Config{
+		Network: config.Network, Signer: config.Signer, Directory: config.Directory, UploadLimiter: s.server.uploadLimiter,
+		Payloads: config.Payloads, Observer: config.Observer, Chain: config.Chain, Readiness: config.Readiness,
+		ObserveOutputs: config.ObserveOutputs, Logger: config.Logger,
+	}, config.Mesh, s)
 	s.gapReportService = openService(p2p.ChannelGapReport, maxGapReportBytes, s.serveGapReport)
 	history := openService(p2p.ChannelHistory, getMaxHistoryReplyBytes(config.Network), s.server.serveHistory)
 	s.historyFetcher = peerfetch.NewWithFallback(config.Mesh, p2p.Followers{Mesh: config.Mesh}, history)
@@ -156,7 +159,7 @@ func New(config Config) *Syncer {
 // Run executes, catches up and serves until ctx ends or a local failure occurs.
 func (s *Syncer) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.server.run(ctx) })
+	group.Go(func() error { return s.snapshotServer.Run(ctx) })
 	group.Go(func() error { return s.watchGivenUpRanges(ctx) })
 	group.Go(func() error { return s.scrubColdFiles(ctx) })
 	group.Go(func() error { return s.watchArchives(ctx) })
@@ -176,7 +179,7 @@ func (s *Syncer) alternateRoutes(ctx context.Context) error {
 			return ctx.Err()
 		case errors.Is(err, errkind.ErrUnavailable):
 			s.hasSnapshotFailed.Store(true)
-			s.snapshotRetry.interval = max(s.snapshotRetry.interval, builderTimeout)
+			s.snapshotRetry.interval = max(s.snapshotRetry.interval, minSnapshotRetryInterval/2)
 			s.snapshotRetry.recordFailure(maxSnapshotRetryInterval)
 			s.config.Logger.Warn("snapshot download failed; selecting a route again", "height", selected.Height, "retry_in", s.snapshotRetry.interval, "error", err)
 		case err != nil:
@@ -187,11 +190,11 @@ func (s *Syncer) alternateRoutes(ctx context.Context) error {
 
 // replayUntilSnapshot runs every writer of the chain, and returns with all of them stopped. On a
 // node that keeps up it returns only when ctx ends.
-func (s *Syncer) replayUntilSnapshot(ctx context.Context) (*selectedSnapshot, error) {
+func (s *Syncer) replayUntilSnapshot(ctx context.Context) (*snapshot.Selected, error) {
 	phaseCtx, endPhase := context.WithCancel(ctx)
 	defer endPhase()
 	var (
-		selected *selectedSnapshot
+		selected *snapshot.Selected
 		group    errgroup.Group
 	)
 	selectSnapshot := func(ctx context.Context) (err error) {
@@ -214,7 +217,7 @@ func (s *Syncer) replayUntilSnapshot(ctx context.Context) (*selectedSnapshot, er
 }
 
 func (s *Syncer) executePayloads(ctx context.Context) error {
-	if s.config.Route == RouteSnapshot && s.installedHeight.Load() == 0 {
+	if s.config.Route == RouteSnapshot && s.snapshots.GetInstalledHeight() == 0 {
 		if err := s.suspendReplayWhileBehind(ctx); err != nil {
 			return err
 		}
@@ -245,7 +248,7 @@ func (s *Syncer) suspendReplayWhileBehind(ctx context.Context) error {
 			s.config.Logger.Warn("the validators serve no snapshot; replaying until they do")
 			break
 		}
-		if time.Since(startTime) > minRateWindow && s.config.Readiness.GetHeights().Network < s.getExecutedHeight()+snapshotInterval {
+		if time.Since(startTime) > minRateWindow && s.config.Readiness.GetHeights().Network < s.getExecutedHeight()+snapshot.Interval {
 			break
 		}
 	}

@@ -8,14 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 func TestValidatorsThatStopPruningTogetherCanGiveUpThePrunedHistory(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(20)
+	h.ExtendSource(20)
 	h.pruneSource(10)
 	for _, server := range h.servers {
 		server.config.RetainedBlocks = 0
@@ -31,7 +31,7 @@ func TestValidatorsThatStopPruningTogetherCanGiveUpThePrunedHistory(t *testing.T
 func TestSnapshotRouteReplaysIfTheValidatorsRefuse(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
+	h.ExtendSource(snapshot.Interval)
 	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
 	h.startSyncers(h.servers[0], h.joiner)
 	for index := 1; index < len(h.servers); index++ { // One validator cannot certify a manifest.
@@ -41,26 +41,20 @@ func TestSnapshotRouteReplaysIfTheValidatorsRefuse(t *testing.T) {
 	require.Zero(t, h.joiner.GetStatus().SnapshotHeight)
 }
 
-func TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt(t *testing.T) {
-	t.Parallel()
-	h := newHarness(t, 1)
-	current := h.joiner.newSearch(h.joiner.selector.selectFirstPart(), 0)
-	current.startTime, current.buildHeight = current.startTime.Add(-2*builderTimeout), snapshotInterval
-	for _, hasFailed := range []bool{false, true} {
-		_, err := h.joiner.advanceSearch(t.Context(), &current, func(progress) {})
-		require.ErrorIs(t, err, errkind.ErrUnavailable)
-		require.Equal(t, hasFailed, h.joiner.hasSnapshotFailed.Load())
-		current.buildHeight = snapshotInterval
-	}
-}
-
 func TestReplayResumesIfTheValidatorsServeAnIndexButRefuseTheState(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(snapshotInterval)
-	for _, syncer := range h.servers {
-		syncer.server.buildLimiters[len(h.servers)][stateData].SetBurst(0)
+	h.startSyncers(h.servers...)
+	// Two states that are older than the index use the joiner's quota.
+	for range 2 {
+		h.ExtendSource(snapshot.Interval)
+		search := h.joiner.snapshots.NewSearch(snapshot.KindState, h.Source.Chain.Head().Load().Height())
+		require.Eventually(t, func() bool {
+			_, err := search.Advance(t.Context())
+			return err == nil
+		}, waitTimeout, 20*time.Millisecond)
 	}
+	h.ExtendSource(snapshot.Interval)
 	executePayloads := h.joiner.config.ExecutePayloads
 	h.joiner.config.ExecutePayloads = func(ctx context.Context) error {
 		// The replay outlasts the next selection of a route.
@@ -70,7 +64,7 @@ func TestReplayResumesIfTheValidatorsServeAnIndexButRefuseTheState(t *testing.T)
 		return executePayloads(ctx)
 	}
 	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot
-	h.startSyncers(append(h.servers, h.joiner)...)
-	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, searchTimeout, 20*time.Millisecond)
+	h.startSyncers(h.joiner)
+	require.Eventually(t, func() bool { return h.joiner.config.Readiness.CheckCurrent() == nil }, 2*time.Minute, 20*time.Millisecond)
 	require.NotZero(t, h.importedCount.Load())
 }

@@ -40,8 +40,8 @@ func (f fixedReplies) Request(ctx context.Context, to quorum.ValidatorIndex, _ [
 func TestUnexecutedBlocksComeOnlyFromAPeerThatTellsTheTruth(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t, 1)
-	h.extendSource(2)
-	heights, last := gaps.Range{First: 1, Last: 2}, h.source.Chain.Head().Load()
+	h.ExtendSource(2)
+	heights, last := gaps.Range{First: 1, Last: 2}, h.Source.Chain.Head().Load()
 	for height := heights.First; height <= heights.Last; height++ {
 		payload, err := h.servers[0].config.Payloads.GetPayload(height)
 		require.NoError(t, err)

@@ -1,4 +1,4 @@
-package statesync
+package snapshot
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -22,34 +22,42 @@ import (
 // section of the index, about 17 MB at 40 million outputs.
 const downloadWorkerCount = 20
 
-// installSnapshot replaces the state, and the index if selected belongs to it, while nothing executes. It returns
+// ProgressFunc receives the stage of an installation, in calls that are not concurrent.
+type ProgressFunc func(stage pinapi.SyncStage, done, total uint64)
+
+// Install replaces the state, and the index if selected belongs to it, while nothing executes. It returns
 // errkind.ErrUnavailable if the validators stop serving a snapshot, and then leaves both unchanged.
-func (s *Syncer) installSnapshot(ctx context.Context, selected *selectedSnapshot) (err error) {
-	i, startTime := &installation{download: &download{Syncer: s}}, time.Now()
+func (c *Client) Install(ctx context.Context, selected *Selected, reportProgress ProgressFunc) (err error) {
+	i, startTime := &installation{download: &download{Client: c, reportProgress: reportProgress}}, time.Now()
+	// An interrupted state stays leased while the index is imported again.
+	c.leasedHeights[KindIndex].Store(0)
+	c.leasedHeights[KindState].Store(uint64(c.findInterruptedHeight(KindState)))
+	c.leasedHeights[selected.GetKind()].Store(uint64(selected.Height))
+	renewalCtx, stopRenewal := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() { i.renewLeases(renewalCtx) })
 	err = i.replaceData(ctx, selected)
+	stopRenewal()
+	renewal.Wait()
 	if i.state != nil {
 		err = errors.Join(err, i.state.Close())
 	}
 	if err != nil {
 		return err
 	}
-	s.hasInstalledChunks = true
-	s.needsAllBuilders.Store(false)
-	s.snapshotRetry.resetInterval()
-	s.historyRetry.resetInterval()
-	s.selector.recordInstallation()
-	s.config.Logger.Info("installed a snapshot", "height", s.installedHeight.Load(), "duration", time.Since(startTime).Round(time.Millisecond))
+	c.failureCount.Store(0)
+	c.config.Logger.Info("installed a snapshot", "height", c.GetInstalledHeight(), "duration", time.Since(startTime).Round(time.Millisecond))
 	return nil
 }
 
-// installation is one call of installSnapshot.
+// installation is one call of Install.
 type installation struct {
 	*download
 	// state is nil until importState.
 	state *execution.Importer
 }
 
-func (i *installation) replaceData(ctx context.Context, selected *selectedSnapshot) (err error) {
+func (i *installation) replaceData(ctx context.Context, selected *Selected) (err error) {
 	if selected.Part != statePart {
 		view, viewErr := i.config.Observer.GetView(selected.payload.Pin.Hash)
 		if viewErr != nil {
@@ -61,7 +69,7 @@ func (i *installation) replaceData(ctx context.Context, selected *selectedSnapsh
 			})
 		}
 		view.Release()
-		if selected, err = i.completeSearch(ctx, i.newSearch(statePart, selected.Height)); err != nil {
+		if selected, err = i.NewSearch(KindState, selected.Height).complete(ctx); err != nil {
 			return err
 		}
 	}
@@ -73,7 +81,7 @@ func (i *installation) replaceData(ctx context.Context, selected *selectedSnapsh
 
 // commitImports keeps the node's index if index is nil.
 func (i *installation) commitImports(index *outputindex.Importer) error {
-	i.reporter.reportStatus(progress{total: 1}.buildStatus(pinapi.StageSnapshotInstall), unknownDuration, true)
+	i.reportProgress(pinapi.StageSnapshotInstall, 0, 1)
 	if index != nil {
 		if err := index.Commit(); err != nil {
 			return err
@@ -87,7 +95,7 @@ func (i *installation) commitImports(index *outputindex.Importer) error {
 	return nil
 }
 
-func (i *installation) importState(ctx context.Context, selected *selectedSnapshot) (err error) {
+func (i *installation) importState(ctx context.Context, selected *Selected) (err error) {
 	if i.state, err = i.config.Chain.StartImport(selected.block); err != nil {
 		return err
 	}
@@ -101,7 +109,7 @@ func (i *installation) importState(ctx context.Context, selected *selectedSnapsh
 		if err != nil {
 			return err
 		}
-		records, err := decodeMessage[[]state.Record](chunk)
+		records, err := peerpoll.DecodeMessage[[]state.Record](chunk)
 		if err != nil {
 			return err
 		}
@@ -114,21 +122,21 @@ func (i *installation) importState(ctx context.Context, selected *selectedSnapsh
 
 // importIndexAndState selects the state once half of the index has arrived, so that both end at about the same time.
 // Every block after that state remains to be executed.
-func (i *installation) importIndexAndState(ctx context.Context, first *selectedSnapshot, index *outputindex.Importer) error {
+func (i *installation) importIndexAndState(ctx context.Context, first *Selected, index *outputindex.Importer) error {
 	chunks, err := i.openSnapshot(first)
 	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	var parts [indexPartCount]func() (*selectedSnapshot, error)
-	parts[0] = func() (*selectedSnapshot, error) { return first, nil }
+	var parts [indexPartCount]func() (*Selected, error)
+	parts[0] = func() (*Selected, error) { return first, nil }
 	for next := part(1); next < indexPartCount; next++ {
-		parts[next] = sync.OnceValues(func() (*selectedSnapshot, error) {
-			if _, err := parts[next-1](); err != nil {
+		parts[next] = sync.OnceValues(func() (*Selected, error) {
+			previous, err := parts[next-1]()
+			if err != nil {
 				return nil, err
 			}
-			heights := gaps.Range{First: first.Height, Last: first.Height}
-			return i.completeSearch(ctx, search{part: next, startTime: time.Now(), heights: heights, buildHeight: first.Height})
+			return previous.searchNextPart().complete(ctx)
 		})
 	}
 	group.Go(func() error {
@@ -154,7 +162,7 @@ func (i *installation) importIndexAndState(ctx context.Context, first *selectedS
 }
 
 func (i *installation) importRecentState(ctx context.Context, minHeight protocol.Height) error {
-	selected, err := i.completeSearch(ctx, i.newSearch(statePart, minHeight))
+	selected, err := i.NewSearch(KindState, minHeight).complete(ctx)
 	if err != nil {
 		return err
 	}

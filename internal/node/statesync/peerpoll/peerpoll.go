@@ -1,11 +1,16 @@
-package statesync
+// Package peerpoll asks many peers one question at once, in RLP.
+package peerpoll
 
 import (
 	"context"
 	"iter"
+	"log/slog"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -13,9 +18,9 @@ import (
 // pollTimeout bounds one poll of the validators.
 const pollTimeout = 2 * time.Second
 
-// pollPeers sends the RLP of its request to each of peers, and yields their replies as they
+// PollPeers sends the RLP of its request to each of peers, and yields their replies as they
 // arrive. It yields the zero Reply for a peer that fails.
-func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, peers []quorum.ValidatorIndex,
+func PollPeers[Reply any](ctx context.Context, logger *slog.Logger, service peerfetch.Service, peers []quorum.ValidatorIndex,
 	getRequest func(quorum.ValidatorIndex) any,
 ) iter.Seq2[quorum.ValidatorIndex, Reply] {
 	type response struct {
@@ -30,7 +35,7 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 			go func() {
 				reply, err := requestReply[Reply](ctx, service, peer, getRequest(peer))
 				if err != nil {
-					s.config.Logger.Debug("poll of a validator failed", "peer", peer, "error", err)
+					logger.Debug("poll of a validator failed", "peer", peer, "error", err)
 				}
 				responses <- response{peer, reply}
 			}()
@@ -44,16 +49,24 @@ func pollPeers[Reply any](ctx context.Context, s *Syncer, service *p2p.Service, 
 }
 
 // requestReply exchanges RLP messages with one validator within pollTimeout. With an error it returns the zero Reply.
-func requestReply[Reply any](ctx context.Context, service *p2p.Service, peer quorum.ValidatorIndex, request any) (zero Reply, _ error) {
+func requestReply[Reply any](ctx context.Context, service peerfetch.Service, peer quorum.ValidatorIndex, request any) (zero Reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	encoding, err := service.Request(ctx, peer, protocol.MustEncodeRLP(request))
 	if err != nil {
 		return zero, err
 	}
-	reply, err := decodeMessage[Reply](encoding)
+	reply, err := DecodeMessage[Reply](encoding)
 	if err != nil {
 		return zero, err
 	}
 	return reply, nil
+}
+
+// DecodeMessage returns errkind.ErrInvalid unless encoding is the RLP of a Message.
+func DecodeMessage[Message any](encoding []byte) (message Message, err error) {
+	if err := rlp.DecodeBytes(encoding, &message); err != nil {
+		return message, errkind.Invalidf("decode %T: %w", message, err)
+	}
+	return message, nil
 }

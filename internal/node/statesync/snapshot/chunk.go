@@ -1,4 +1,4 @@
-package statesync
+package snapshot
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package statesync
+package snapshot
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -25,83 +25,76 @@ import (
 )
 
 const (
-	// A validator can cause buildBurst snapshots of each kind at once, and then one for each buildInterval.
-	buildBurst    = 2
-	buildInterval = 10 * time.Minute
+	// A validator can open openBurst snapshots of each kind at once, and then one for each openInterval.
+	openBurst    = 2
+	openInterval = 10 * time.Minute
 	// downloadQuota is how many times a validator can download one snapshot.
 	downloadQuota = 2
 
-	// A snapshot keeps replaced data on disk and in memory. It is dropped after snapshotIdleTimeout
-	// without a download, and in any case after maxSnapshotLifetime.
-	snapshotIdleTimeout = 5 * time.Minute
-	maxSnapshotLifetime = 15 * time.Minute
-	// maxHeldSnapshots exceeds the snapshots of both kinds in one lifetime at a block interval of 100 ms.
-	maxHeldSnapshots = 192
+	// leaseDuration is the time for which a snapshot is held after a peer last asked for it. It covers a reboot of that peer.
+	leaseDuration = 10 * time.Minute
 	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
 	// takes in one expiryInterval, plus the index merges in progress.
 	minFreeBytes   = 1 << 30
 	expiryInterval = 250 * time.Millisecond
-
-	// historyRateDivisor gives the part of the upload limit that backfill can take, and the part of that for one validator.
-	historyRateDivisor = 4
 )
 
-// heldSnapshot is a reference to the node's own data, and no copy of it.
+// heldSnapshot is a reference to the node's own data. It keeps what is replaced later, which is at most one copy of that data.
 type heldSnapshot struct {
-	// sourceMutex guards source, which is nil once the snapshot is dropped. server.mutex guards the rest.
+	// sourceMutex guards source, which is nil once the snapshot is dropped. Server.mutex guards the rest.
 	sourceMutex sync.RWMutex
 	source      *chunkSource
 
 	// first is the manifest of the first part, without its sections. It is constant.
-	first                 manifest
-	openTime, lastUseTime time.Time
+	first manifest
+	// isBuildPending is set from the first request for the manifests until their build starts.
+	isBuildPending, isBuildRequested bool
 	// The next three cover the parts that are built.
 	offers           map[part]offer
 	encodedManifests map[common.Hash][]byte
 	positions        map[common.Hash]chunkPosition
-	isBuilt          bool
 	servedCounts     map[quorum.ValidatorIndex]int
 }
 
-// server answers the requests of validators that catch up. It builds one snapshot of each kind at a time, each on one core.
-type server struct {
-	config                        Config
-	uploadLimiter, historyLimiter *rate.Limiter
-	// These two are indexed by peer.
-	buildLimiters       [][dataKindCount]*rate.Limiter
-	peerHistoryLimiters []*rate.Limiter
-	buildQueues         [dataKindCount]chan *heldSnapshot
-	getDiskUsage        func(directory string) (vfs.DiskUsage, error)
-	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
-	historyMutex sync.Mutex
+// lease is the one snapshot of a kind that a peer keeps held. Its zero value holds none.
+type lease struct {
+	snapshot   *heldSnapshot
+	expiryTime time.Time
+}
 
-	mutex     sync.Mutex
+// Server holds, hashes and serves snapshots. It builds the manifests of one snapshot of each kind at a time, each on one core.
+type Server struct {
+	config Config
+	// openLimiters and leases are indexed by peer.
+	openLimiters [][kindCount]*rate.Limiter
+	buildSignals [kindCount]chan struct{}
+	getDiskUsage func(directory string) (vfs.DiskUsage, error)
+
+	mutex  sync.Mutex
+	leases [][kindCount]lease
+	// snapshots is in the order of opening.
 	snapshots []*heldSnapshot
 	isStopped bool
 }
 
-func newServer(config Config) *server {
-	bytesPerSecond := rate.Limit(config.ServeMiBPerSecond) * (1 << 20)
-	s := &server{
-		config:         config,
-		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetChunkBytes),
-		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetChunkBytes),
-		buildQueues:    [...]chan *heldSnapshot{make(chan *heldSnapshot, maxHeldSnapshots), make(chan *heldSnapshot, maxHeldSnapshots)},
-		getDiskUsage:   vfs.Default.GetDiskUsage,
+func newServer(config Config) *Server {
+	s := &Server{
+		config: config, buildSignals: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		getDiskUsage: vfs.Default.GetDiskUsage, leases: make([][kindCount]lease, config.countPeers()),
 	}
-	for range config.Network.ValidatorSet.Size() + p2p.MaxFollowers {
-		s.buildLimiters = append(s.buildLimiters, [...]*rate.Limiter{newBuildLimiter(), newBuildLimiter()})
-		s.peerHistoryLimiters = append(s.peerHistoryLimiters, rate.NewLimiter(s.historyLimiter.Limit()/historyRateDivisor, 2*targetChunkBytes))
+	for range s.leases {
+		s.openLimiters = append(s.openLimiters, [...]*rate.Limiter{newOpenLimiter(), newOpenLimiter()})
 	}
 	return s
 }
 
-func newBuildLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(buildInterval), buildBurst) }
+func newOpenLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(openInterval), openBurst) }
 
-func (s *server) run(ctx context.Context) error {
+// Run builds manifests and drops unleased snapshots until ctx ends or a local failure occurs.
+func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, queue := range s.buildQueues {
-		group.Go(func() error { return runBuilds(ctx, queue, s.buildManifests) })
+	for kind := range kindCount {
+		group.Go(func() error { return s.runBuilds(ctx, kind) })
 	}
 	group.Go(func() (err error) {
 		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
@@ -115,28 +108,41 @@ func (s *server) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// runBuilds calls build for the queued snapshots, the highest first. Faulty validators can request more than
-// one core builds, and in the order of arrival each snapshot would then be too old when it is built.
-func runBuilds(ctx context.Context, queue <-chan *heldSnapshot, build func(context.Context, *heldSnapshot) error) error {
-	var waiting []*heldSnapshot
-	return concurrency.ConsumeQueue(ctx, queue, func(ctx context.Context, first *heldSnapshot) error {
-		for waiting = append(waiting, first); len(waiting) > 0; waiting = slices.DeleteFunc(waiting[1:], (*heldSnapshot).hasExceededLifetime) {
-			for len(queue) > 0 {
-				waiting = append(waiting, <-queue)
+// runBuilds alternates between the highest and the earliest pending snapshot. Faulty validators can request more than
+// one core builds: the first choice then keeps snapshots recent, and the second bounds the wait of each.
+func (s *Server) runBuilds(ctx context.Context, kind Kind) error {
+	return concurrency.ConsumeQueue(ctx, s.buildSignals[kind], func(ctx context.Context, _ struct{}) error {
+		for selectsHighest := true; ; selectsHighest = !selectsHighest {
+			held := s.takePendingBuild(kind, selectsHighest)
+			if held == nil {
+				return nil
 			}
-			slices.SortFunc(waiting, func(a, b *heldSnapshot) int { return cmp.Compare(b.first.Height, a.first.Height) })
-			if err := build(ctx, waiting[0]); err != nil {
+			if err := s.buildManifests(ctx, held); err != nil {
 				return err
 			}
 		}
-		return nil
 	})
+}
+
+// takePendingBuild returns nil if no build of kind is pending.
+func (s *Server) takePendingBuild(kind Kind, selectsHighest bool) (next *heldSnapshot) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, held := range s.snapshots {
+		if held.isBuildPending && held.first.Part.getKind() == kind && (next == nil || selectsHighest && held.first.Height > next.first.Height) {
+			next = held
+		}
+	}
+	if next != nil {
+		next.isBuildPending = false
+	}
+	return next
 }
 
 func matchAnySnapshot(*heldSnapshot) bool { return true }
 
-// expireSnapshots drops the snapshots that have timed out, or all if the disk is almost full.
-func (s *server) expireSnapshots() error {
+// expireSnapshots drops the snapshots that no peer leases, or all if the disk is almost full.
+func (s *Server) expireSnapshots() error {
 	s.mutex.Lock()
 	heldCount := len(s.snapshots)
 	s.mutex.Unlock()
@@ -147,10 +153,18 @@ func (s *server) expireSnapshots() error {
 		s.config.Logger.Warn("dropping all snapshots", "count", heldCount, "reason", err)
 		return s.dropSnapshots(matchAnySnapshot)
 	}
-	return s.dropSnapshots((*heldSnapshot).isExpired)
+	return s.dropSnapshots(s.isUnleased)
 }
 
-func (s *server) checkFreeSpace() error {
+// isUnleased requires the mutex.
+func (s *Server) isUnleased(held *heldSnapshot) bool {
+	return !slices.ContainsFunc(s.leases, func(leases [kindCount]lease) bool {
+		current := leases[held.first.Part.getKind()]
+		return current.snapshot == held && time.Now().Before(current.expiryTime)
+	})
+}
+
+func (s *Server) checkFreeSpace() error {
 	directory := filepath.Dir(s.config.Directory)
 	usage, err := s.getDiskUsage(directory)
 	if err == nil && usage.AvailBytes < minFreeBytes {
@@ -181,15 +195,11 @@ func (h *heldSnapshot) hasQuota(peer quorum.ValidatorIndex) bool {
 	return h.servedCounts[peer] < downloadQuota*(len(h.positions)+indexPartCount)
 }
 
-func (h *heldSnapshot) isExpired() bool {
-	return h.hasExceededLifetime() || (h.isBuilt && time.Since(h.lastUseTime) > snapshotIdleTimeout)
+func (s *Server) dropSnapshot(held *heldSnapshot) error {
+	return s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
 }
 
-func (h *heldSnapshot) hasExceededLifetime() bool {
-	return time.Since(h.openTime) > maxSnapshotLifetime
-}
-
-func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) {
+func (s *Server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.snapshots = slices.DeleteFunc(s.snapshots, func(held *heldSnapshot) bool {
@@ -202,20 +212,21 @@ func (s *server) dropSnapshots(shouldDrop func(*heldSnapshot) bool) (err error) 
 	return err
 }
 
-func (s *server) serveOffers(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
-	request, err := decodeMessage[offerRequest](encoding)
+// serveOffers answers a request on p2p.ChannelSnapshotOffer.
+func (s *Server) serveOffers(from quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
+	request, err := peerpoll.DecodeMessage[offerRequest](encoding)
 	if err != nil {
 		return nil, err
 	}
 	if request.Part > statePart {
 		return nil, errkind.Invalidf("part is %d, expected at most %d", request.Part, statePart)
 	}
-	kind, height := request.Part.getKind(), request.BuildHeight
+	kind := request.Part.getKind()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if height > 0 && !slices.ContainsFunc(s.snapshots, func(held *heldSnapshot) bool { return held.first.Height == height && held.first.Part.getKind() == kind }) {
-		if err := s.openSnapshot(from, kind, height); err != nil {
-			s.config.Logger.Debug("refused to build a snapshot", "peer", from, "kind", kind, "height", height, "error", err)
+	if request.Height > 0 {
+		if err := s.grantLease(from, request); err != nil {
+			s.config.Logger.Debug("refused to hold a snapshot", "peer", from, "kind", kind, "height", request.Height, "error", err)
 		}
 	}
 	var offers []offer
@@ -227,12 +238,37 @@ func (s *server) serveOffers(from quorum.ValidatorIndex, encoding []byte) ([]byt
 	return protocol.MustEncodeRLP(offers), nil
 }
 
-// openSnapshot retains the data at height, and queues the build of its manifests. The caller holds the mutex.
-func (s *server) openSnapshot(from quorum.ValidatorIndex, kind dataKind, height protocol.Height) error {
-	if height%snapshotInterval != 0 {
-		return errkind.Invalidf("height %d is not a multiple of %d", height, snapshotInterval)
+// grantLease replaces the lease of peer from, unless it fails. The caller holds the mutex.
+func (s *Server) grantLease(from quorum.ValidatorIndex, request offerRequest) error {
+	kind := request.Part.getKind()
+	index := slices.IndexFunc(s.snapshots, func(held *heldSnapshot) bool {
+		return held.first.Height == request.Height && held.first.Part.getKind() == kind
+	})
+	if index < 0 {
+		index = len(s.snapshots)
+		if err := s.openSnapshot(from, kind, request.Height); err != nil {
+			return err
+		}
 	}
-	if s.isStopped || max(len(s.snapshots), len(s.buildQueues[kind])) == maxHeldSnapshots || s.buildLimiters[from][kind].Tokens() < 1 {
+	held := s.snapshots[index]
+	s.leases[from][kind] = lease{held, time.Now().Add(leaseDuration)}
+	if request.ShouldBuild && !held.isBuildRequested {
+		held.isBuildRequested, held.isBuildPending = true, true
+		s.config.Logger.Info("building a snapshot manifest", "kind", kind, "height", request.Height, "requested_by", from)
+		select {
+		case s.buildSignals[kind] <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// openSnapshot appends the data at height to snapshots, without reading it. The caller holds the mutex.
+func (s *Server) openSnapshot(from quorum.ValidatorIndex, kind Kind, height protocol.Height) error {
+	if height%Interval != 0 {
+		return errkind.Invalidf("height %d is not a multiple of %d", height, Interval)
+	}
+	if s.isStopped || s.openLimiters[from][kind].Tokens() < 1 {
 		return errkind.Unavailablef("the limit on snapshots is reached")
 	}
 	if err := s.checkFreeSpace(); err != nil {
@@ -243,11 +279,11 @@ func (s *server) openSnapshot(from quorum.ValidatorIndex, kind dataKind, height 
 		return err
 	}
 	held := &heldSnapshot{
-		source: new(chunkSource), first: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest}, openTime: time.Now(),
+		source: new(chunkSource), first: manifest{Height: height, BlockHash: header.Hash(), PayloadHash: header.MixDigest},
 		offers: make(map[part]offer), encodedManifests: make(map[common.Hash][]byte), positions: make(map[common.Hash]chunkPosition),
 		servedCounts: make(map[quorum.ValidatorIndex]int),
 	}
-	if kind == indexData {
+	if kind == KindIndex {
 		held.source.index, err = s.config.Observer.ExportIndex(header.Payload.Pin.Hash)
 	} else {
 		held.first.Part = statePart
@@ -256,33 +292,28 @@ func (s *server) openSnapshot(from quorum.ValidatorIndex, kind dataKind, height 
 	if err != nil {
 		return err
 	}
-	s.buildLimiters[from][kind].Allow()
+	s.openLimiters[from][kind].Allow()
 	s.snapshots = append(s.snapshots, held)
-	s.buildQueues[kind] <- held
-	s.config.Logger.Info("building a snapshot manifest", "kind", kind, "height", height, "requested_by", from)
 	return nil
 }
 
 // buildManifests offers each part of held as soon as it is hashed.
-func (s *server) buildManifests(ctx context.Context, held *heldSnapshot) error {
+func (s *Server) buildManifests(ctx context.Context, held *heldSnapshot) error {
 	kind, startTime := held.first.Part.getKind(), time.Now()
 	for next := held.first; next.Part <= statePart && next.Part.getKind() == kind; next.Part++ {
 		// The installation of a snapshot on this node closes the exported state.
 		if err := s.buildManifest(ctx, held, next); errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
-			return s.dropSnapshots(func(other *heldSnapshot) bool { return other == held })
+			return s.dropSnapshot(held)
 		} else if err != nil {
 			return fmt.Errorf("build the %s manifest of block %d: %w", kind, next.Height, err)
 		}
 	}
 	s.config.Logger.Info("built a snapshot manifest", "kind", kind, "height", held.first.Height, "duration", time.Since(startTime).Round(time.Millisecond))
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	held.isBuilt, held.lastUseTime = true, time.Now()
 	return nil
 }
 
 // buildManifest adds the sections to built, and offers it.
-func (s *server) buildManifest(ctx context.Context, held *heldSnapshot, built manifest) error {
+func (s *Server) buildManifest(ctx context.Context, held *heldSnapshot, built manifest) error {
 	start, end := built.Part.getSectionRange()
 	built.Sections = make([][]chunkRef, end-start)
 	positions, buffer := make(map[common.Hash]chunkPosition), make([]byte, 0, 2*targetChunkBytes)
@@ -310,18 +341,19 @@ func (s *server) buildManifest(ctx context.Context, held *heldSnapshot, built ma
 	return nil
 }
 
-func (s *server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
+// serveChunk answers a request on p2p.ChannelSnapshotChunk.
+func (s *Server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
 	readChunk, err := s.reserveChunk(from, common.BytesToHash(request))
 	if err != nil {
 		return nil, err
 	}
 	chunk, err := readChunk()
-	waitForBytes(s.uploadLimiter, len(chunk))
+	waitForBytes(s.config.UploadLimiter, len(chunk))
 	return chunk, err
 }
 
 // reserveChunk charges the chunk or manifest with hash to the quota of validator from.
-func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (readChunk func() ([]byte, error), err error) {
+func (s *Server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (readChunk func() ([]byte, error), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, held := range slices.Backward(s.snapshots) {
@@ -331,13 +363,16 @@ func (s *server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 			continue
 		}
 		held.servedCounts[from]++
-		held.lastUseTime = time.Now()
 		if isManifest {
 			return func() ([]byte, error) { return encodedManifest, nil }, nil
 		}
 		return func() ([]byte, error) {
 			chunk, _, err := held.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))
-			return chunk, err
+			if err != nil {
+				// A download waits for the validators that offer its snapshot.
+				return nil, errors.Join(err, s.dropSnapshot(held))
+			}
+			return chunk, nil
 		}, nil
 	}
 	return nil, errkind.Unavailablef("chunk %s is not held, or the download quota of its snapshot is used", hash)

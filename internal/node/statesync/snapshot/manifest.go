@@ -1,27 +1,25 @@
-package statesync
+package snapshot
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
-	// snapshotInterval divides the height of every snapshot. It counts blocks, because validators must
+	// Interval divides the height of every snapshot. It counts blocks, because validators must
 	// agree on it, and because it is an eighth of the states that a node keeps.
-	snapshotInterval = 128
+	Interval = 128
 	// stateSection follows the sections of the index, which has one for each first byte of an output id.
 	stateSection = outputindex.RangeCount
 
-	maxRequestBytes = 32
-	maxOffersBytes  = 256 * maxHeldSnapshots
+	// maxOfferBytes bounds the RLP of one offer.
+	maxOfferBytes = 256
 	// maxChunkBytes also bounds a manifest, and so a part to about 100 GB.
 	maxChunkBytes = 4 << 20
 )
@@ -36,18 +34,21 @@ const (
 	statePart       part = indexPartCount
 )
 
-// dataKind is the content of a snapshot: the index or the state.
-type dataKind int
+// Kind is the content of a snapshot.
+type Kind int
 
+// The values of Kind.
 const (
-	indexData dataKind = iota
-	stateData
-	dataKindCount
+	KindIndex Kind = iota
+	KindState
+	kindCount
 )
 
-func (k dataKind) String() string { return [...]string{"index", "state"}[k] }
+func (k Kind) String() string { return [...]string{"index", "state"}[k] }
 
-func (p part) getKind() dataKind { return dataKind(p / statePart) }
+func (k Kind) getFirstPart() part { return part(k) * statePart }
+
+func (p part) getKind() Kind { return Kind(p / statePart) }
 
 // getSectionRange returns the first section of p, and the one after its last.
 func (p part) getSectionRange() (start, end int) {
@@ -64,8 +65,8 @@ type manifest struct {
 	Sections [][]chunkRef
 }
 
-// estimateSnapshotBytes extrapolates from m to all parts of its kind. Output ids are uniform.
-func (m *manifest) estimateSnapshotBytes() uint64 {
+// EstimateBytes extrapolates from m to all parts of its kind. Output ids are uniform.
+func (m *manifest) EstimateBytes() uint64 {
 	if m.Part == statePart {
 		return countBytes(m.Sections)
 	}
@@ -107,19 +108,14 @@ func (id snapshotID) Statement() quorum.Statement {
 // A request on p2p.ChannelSnapshotChunk is the hash of a chunk or of a manifest.
 type offerRequest struct {
 	Part part
-	// BuildHeight, unless 0, asks for a snapshot with Part at that height.
-	BuildHeight protocol.Height
+	// Height, unless 0, takes or renews the sender's lease on the snapshot with Part at that height.
+	Height protocol.Height
+	// ShouldBuild also asks for the manifests of that snapshot, which takes a scan of all its data.
+	ShouldBuild bool
 }
 
 // offer announces a part that a validator holds. Until its manifest is built it has no hash or signature.
 type offer struct {
 	ID        snapshotID
 	Signature quorum.Signature
-}
-
-func decodeMessage[Message any](encoding []byte) (message Message, err error) {
-	if err := rlp.DecodeBytes(encoding, &message); err != nil {
-		return message, errkind.Invalidf("decode %T: %w", message, err)
-	}
-	return message, nil
 }
