@@ -148,7 +148,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		GetFinalized: v.payloads.Last().Load, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
 		FindRecordedBlock: v.chain.FindRecordedBlock,
 		FetchAncestorHash: func(ctx context.Context, height protocol.Height) (common.Hash, error) {
-			return e.syncer.FetchAncestorHash(ctx, height)
+			return e.syncer.History.FetchAncestorHash(ctx, height)
 		},
 	}
 	var previousChanges *epochs.Service
@@ -174,7 +174,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 			return heights.Quorum > max(heights.Finalized, heights.Executed)
 		},
 		RetainedBlocks: v.config.Sync.RetainedBlocks,
-		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.ReportHistory().FormatRanges() },
+		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)
 	return nil
 }

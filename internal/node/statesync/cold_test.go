@@ -56,15 +56,13 @@ func TestMissingColdFilesAreReportedAndFetchedOnceTheirDirectoryExists(t *testin
 	require.NoError(t, payloads.MovePayloads(t.Context(), coldstore.FileBlocks))
 	require.NoError(t, h.Empty.PayloadFS.RemoveAll(statesynctest.ColdDirectory))
 
-	require.NoError(t, h.joiner.checkColdFiles())
+	require.NoError(t, h.joiner.History.CheckColdFiles())
 	status := h.joiner.GetStatus()
 	require.Equal(t, pinapi.StageBackfilling, status.Stage)
 	require.EqualValues(t, coldstore.FileBlocks, status.MissingBlockCount)
-	neededPayloads, _ := h.joiner.listNeededGaps()
-	require.Empty(t, neededPayloads)
 
 	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
-	require.NoError(t, h.joiner.checkColdFiles())
+	require.NoError(t, h.joiner.History.CheckColdFiles())
 	h.waitForJoiner()
 	_, err := payloads.GetPayload(1)
 	require.NoError(t, err)
@@ -154,7 +152,7 @@ func TestColdPayloadsThatPeersClaimButDoNotServeAreReplayed(t *testing.T) {
 			}
 			h.startReplayBesideEmptyPeer(coldstore.FileBlocks)
 			require.Eventually(t, func() bool { return h.joiner.getExecutedHeight() >= coldstore.FileBlocks }, waitTimeout, 20*time.Millisecond)
-			require.Empty(t, h.joiner.ReportHistory().Missing.ListBlocks().LimitHeights(coldstore.FileBlocks))
+			require.Empty(t, h.joiner.History.ReportHistory().Missing.ListBlocks().LimitHeights(coldstore.FileBlocks))
 		})
 	}
 }

@@ -1,10 +1,9 @@
 package statesync
 
 import (
-	"context"
 	"testing"
+	"time"
 
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -13,10 +12,9 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/statesync/history"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -79,71 +77,11 @@ func TestValidatorThatLostTheLastCopyOfAColdFileWaitsForItsOperator(t *testing.T
 	require.NoError(t, payloads.MovePayloads(t.Context(), coldstore.FileBlocks))
 	require.NoError(t, h.Empty.PayloadFS.RemoveAll(statesynctest.ColdDirectory))
 	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
-	require.NoError(t, h.joiner.checkColdFiles())
+	require.NoError(t, h.joiner.History.CheckColdFiles())
 
 	status := h.giveUpMissingBlocks(gaps.Set{{First: 1, Last: prunedHeight}}, nil)
 	require.EqualValues(t, prunedHeight, status.MissingBlockCount)
 	require.EqualValues(t, prunedHeight+1, status.FirstRetainedHeight)
-}
-
-func TestBackfillResumesAtTheHighestBlockThatAnyPeerMayHold(t *testing.T) {
-	pruned, holder := gapReport{Blocks: gaps.Set{{First: 1, Last: 25}}}, gapReport{Blocks: gaps.Set{{First: 11, Last: 20}}}
-	require.EqualValues(t, 10, findResumeHeight(gaps.Range{First: 1, Last: 20}, []gapReport{{}, pruned, holder}))
-}
-
-func TestGapReportRefusesInvalidSets(t *testing.T) {
-	pruned := gaps.Set{{First: 1, Last: 300}}
-	var largest gaps.Set
-	for index := range protocol.Height(maxReportedGaps) {
-		largest = append(largest, gaps.Range{First: 1<<62 + 2*index, Last: 1<<62 + 2*index})
-	}
-	require.LessOrEqual(t, len(protocol.MustEncodeRLP(gapReport{1 << 62, 1 << 62, largest, largest, largest})), maxGapReportBytes)
-	for _, invalid := range []gaps.Set{{{Last: 1}}, {{First: 2, Last: 1}}, {pruned[0], pruned[0]}, {{First: 1, Last: 1 << 63}}, largest.AddSet(pruned)} {
-		_, err := peerpoll.DecodeMessage[gapReport](protocol.MustEncodeRLP(gapReport{Blocks: invalid}))
-		require.ErrorIs(t, err, errkind.ErrInvalid)
-	}
-}
-
-// certificatelessTracker is the Checkpoints of a node whose missing blocks are in an earlier epoch.
-type certificatelessTracker struct{ Checkpoints }
-
-func (certificatelessTracker) FetchHighestCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error) {
-	return protocol.CertifiedCheckpoint{}, errkind.ErrUnavailable
-}
-
-func TestHeadersOfLostBlocksVerifyTheBlocksThatTheStateDoesNotRecord(t *testing.T) {
-	t.Parallel()
-	h := newHarness(t, 1, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 0 })
-	for range params.HistoryServeWindow + 30 {
-		payload := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal()
-		h.Source.ExecutePayload(payload)
-		if payload.Height <= 20 {
-			_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
-			require.NoError(t, err)
-		}
-	}
-	h.Source.Reopen() // This empties the block cache.
-	s := h.servers[0]
-	s.config.Chain = h.Source.Chain
-	require.NoError(t, s.config.Chain.PruneBlocks(20)) // Only the joiner keeps these headers.
-	s.config.Checkpoints = certificatelessTracker{s.config.Checkpoints}
-
-	h.cluster.Start()
-	for _, height := range []protocol.Height{14, 5, 10} {
-		block, err := s.findVerifiableBlock(t.Context(), gaps.Range{First: 1, Last: height})
-		require.NoError(t, err)
-		expected, err := h.joiner.config.Chain.GetHeader(height)
-		require.NoError(t, err)
-		require.Equal(t, protocol.Checkpoint{Height: height, BlockHash: expected.Hash()}, block)
-		hash, err := s.FetchAncestorHash(t.Context(), height)
-		require.NoError(t, err)
-		require.Equal(t, expected.Hash(), hash)
-	}
-	for index := range h.servers {
-		h.cluster.StopMesh(index + 1)
-	}
-	_, err := s.FetchAncestorHash(t.Context(), 5)
-	require.ErrorIs(t, err, errkind.ErrUnavailable, "no connected node has the headers above block 5")
 }
 
 func TestGivenUpBlocksReturnOnceAPeerHoldsThem(t *testing.T) {
@@ -167,7 +105,7 @@ func TestGivenUpBlocksReturnOnceAPeerHoldsThem(t *testing.T) {
 
 // fixedCoverage replaces the unprovable blocks of a Checkpoints.
 type fixedCoverage struct {
-	Checkpoints
+	history.Checkpoints
 	unprovable gaps.Set
 }
 
@@ -181,7 +119,8 @@ func TestMissingCertificatesCountUntilTheyAreGivenUp(t *testing.T) {
 	s.config.Checkpoints = fixedCoverage{s.config.Checkpoints, lost}
 	require.Equal(t, pinapi.StageBackfilling, s.GetStatus().Stage)
 	require.NoError(t, s.config.GivenUpFile.WriteRanges(inventory.Ranges{inventory.Certificates: lost}))
-	require.NoError(t, s.loadGivenUpRanges())
+	h.startSyncers(s)
+	require.Eventually(t, func() bool { return s.GetStatus().Stage != pinapi.StageBackfilling }, waitTimeout, 20*time.Millisecond)
 	status := s.GetStatus()
 	require.Equal(t, pinapi.StageCurrent, status.Stage)
 	require.Equal(t, "certificates:1-10", status.History.GivenUp)

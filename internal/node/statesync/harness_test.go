@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/node/statesync/history"
 	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -51,10 +52,13 @@ func (h *harness) createSyncers() {
 
 func (h *harness) newSyncer(index int, stores statesynctest.Stores) *Syncer {
 	chain, payloads := stores.Chain, stores.Payloads
+	historyConfig := history.Config{
+		ServeMiBPerSecond: DefaultSettings().ServeMiBPerSecond, ColdAfter: DefaultSettings().ColdAfter.Duration,
+		Network: h.Source.Network, Signer: h.Source.Signers[index], Mesh: h.cluster.Meshes[index], GivenUpFile: inventory.NewGivenUpFile(h.t.TempDir()),
+		Payloads: payloads, Observer: stores.Observer, Chain: chain, Checkpoints: stores.Tracker, Readiness: stores.Tracker, Logger: h.Logger,
+	}
 	return New(Config{
-		Settings: DefaultSettings(), Network: h.Source.Network, Signer: h.Source.Signers[index], Mesh: h.cluster.Meshes[index],
-		Directory: h.t.TempDir(), GivenUpFile: inventory.NewGivenUpFile(h.t.TempDir()), Logger: h.Logger,
-		Payloads: payloads, Observer: stores.Observer, Chain: chain, Checkpoints: stores.Tracker, Readiness: stores.Tracker,
+		Config: historyConfig, Route: RouteAuto, Directory: h.t.TempDir(),
 		ObserveOutputs: func(records []recordstore.Record) { h.importedCount.Add(int64(len(records))) },
 		ExecutePayloads: func(ctx context.Context) error {
 			for chain != h.Source.Chain {
@@ -93,10 +97,10 @@ func (h *harness) waitForJoiner() {
 func (h *harness) giveUpMissingBlocks(payloads, receipts gaps.Set) pinapi.SyncStatus {
 	require.EventuallyWithT(h.t, func(t *assert.CollectT) {
 		require.NoError(t, h.joiner.config.Readiness.CheckCurrent())
-		missing := h.joiner.ReportHistory().Missing
+		missing := h.joiner.History.ReportHistory().Missing
 		require.Equal(t, []gaps.Set{payloads, receipts}, missing[:inventory.Certificates])
 	}, waitTimeout, 20*time.Millisecond)
-	h.joiner.pollGapReports(h.t.Context())
+	h.joiner.History.PollUnservedHeight(h.t.Context())
 	status := h.joiner.GetStatus()
 	require.Equal(h.t, pinapi.StageBackfilling, status.Stage)
 	require.Zero(h.t, status.FirstRetainedHeight)

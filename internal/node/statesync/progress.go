@@ -8,7 +8,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
-	"github.com/pinchain/pinchain/internal/node/inventory"
 )
 
 const (
@@ -59,7 +58,8 @@ func (m *rateMeter) estimateDuration(now time.Time, current progress) time.Durat
 
 // reporter publishes and logs the progress of catch-up and of backfill. It is safe for concurrent use.
 type reporter struct {
-	logger *slog.Logger
+	logger        *slog.Logger
+	backfillMeter rateMeter
 
 	mutex             sync.Mutex
 	catchUp, backfill pinapi.SyncStatus
@@ -84,20 +84,22 @@ func (r *reporter) reportStatus(status pinapi.SyncStatus, timeLeft time.Duration
 	}
 }
 
+// reportBackfill is called by one goroutine at a time. Each attempt starts at 0.
+func (r *reporter) reportBackfill(doneCount, totalCount uint64) {
+	if doneCount == 0 {
+		r.backfillMeter = nil
+	}
+	heights := progress{doneCount, totalCount}
+	r.reportStatus(heights.buildStatus(pinapi.StageBackfilling), r.backfillMeter.estimateDuration(time.Now(), heights), doneCount > 0)
+}
+
 // GetStatus returns the state and the stage that this node is in.
 func (s *Syncer) GetStatus() pinapi.SyncStatus {
-	state, report := s.config.Readiness.GetState(), s.ReportHistory()
-	status := s.getStage(state, report.Missing.ListBlocks().CountHeights())
-	status.State, status.SnapshotHeight, status.History = state, s.snapshots.GetInstalledHeight(), report.FormatRanges()
+	state, report := s.config.Readiness.GetState(), s.History.ReportHistory()
+	status, stage := s.History.BuildStatus(report), s.getStage(state, report.Missing.ListBlocks().CountHeights())
+	status.Stage, status.Done, status.Total, status.SecondsLeft = stage.Stage, stage.Done, stage.Total, stage.SecondsLeft
+	status.State, status.SnapshotHeight = state, s.snapshots.GetInstalledHeight()
 	status.CachedQueryCount = observer.History{Observer: s.config.Observer}.CountReplayCacheHits()
-	status.HasFewArchives = s.hasFewArchives.Load()
-	status.MissingBlockCount = report.ListAbsent().ListBlocks().CountHeights()
-	// The pinned chain counts as one branch.
-	status.MissingBranchCount = report.Missing[inventory.Branches].CountHeights() + min(report.Missing[inventory.Bodies].CountHeights(), 1)
-	unretained := report.Pruned.AddRanges(report.GivenUp)
-	if last := unretained[inventory.Payloads].AddSet(unretained[inventory.Receipts]).GetHighest().Last; last > 0 {
-		status.FirstRetainedHeight = uint64(last) + 1
-	}
 	return status
 }
 

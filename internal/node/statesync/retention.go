@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/gaps"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -38,7 +36,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.position, guard.advancedAt = position, time.Now()
 	}
 	executedHeight := s.getExecutedHeight()
-	if s.arePeersRetaining(ctx, executedHeight) || (!s.isPayloadStored(executedHeight+1) && s.pollUnservedHeight(ctx) > executedHeight && !s.adoptColdPayloads()) {
+	if s.History.ArePeersRetaining(ctx, guard.startHeight, executedHeight) || (!s.History.IsPayloadStored(executedHeight+1) && s.History.PollUnservedHeight(ctx) > executedHeight && !s.History.AdoptColdPayloads()) {
 		guard.refusedSince = time.Time{}
 		return true
 	}
@@ -50,38 +48,4 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		s.hasSnapshotFailed.Store(true)
 	}
 	return time.Since(guard.advancedAt) > maxReplayStall
-}
-
-// arePeersRetaining reports whether peers claim to keep every block above executedHeight that this node retains.
-// While this node may hold the only copy of their payloads, one of those peers must be honest.
-func (s *Syncer) arePeersRetaining(ctx context.Context, executedHeight protocol.Height) bool {
-	missingCount, unneededHeight := 1, executedHeight
-	if next := executedHeight + 1; next <= s.guard.startHeight && s.isPayloadStored(next) || s.findColdHeight(kindPayload, gaps.Range{First: next, Last: next}) > 0 {
-		missingCount = s.config.Network.ValidatorSet.WeakQuorum()
-	}
-	if networkHeight, retainedCount := s.config.Readiness.GetHeights().Network, protocol.Height(s.config.RetainedBlocks); retainedCount > 0 {
-		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
-	}
-	// The zero report of a failed request would claim every block, so the replies are pointers.
-	for _, report := range peerpoll.PollPeers[*gapReport](ctx, s.config.Logger, s.gapReportService, s.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
-		if report != nil && report.retainsBlocksAbove(unneededHeight, s.config.RetainedBlocks) {
-			missingCount--
-			if missingCount == 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// retainsBlocksAbove reports whether the sender has every block above height that a node with retainedBlocks needs, and keeps it as long.
-func (r *gapReport) retainsBlocksAbove(height protocol.Height, retainedBlocks uint64) bool {
-	if r.RetainedBlocks > 0 && (retainedBlocks == 0 || r.RetainedBlocks < retainedBlocks) {
-		return false
-	}
-	return r.Payloads.AddSet(r.Blocks).GetHighest().Last <= max(height, r.PruneLimit)
-}
-
-func (s *Syncer) isPayloadStored(height protocol.Height) bool {
-	return height <= s.config.Payloads.Last().Load().Height && s.config.Payloads.ListGaps().CheckStored(height, height) == nil
 }

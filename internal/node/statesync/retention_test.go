@@ -12,11 +12,7 @@ import (
 
 // copyPayloads gives the joiner the first payloadCount payloads, as if it had lost only its derived data.
 func (h *harness) copyPayloads(payloadCount protocol.Height) {
-	for height := range payloadCount {
-		payload, err := h.servers[0].config.Payloads.GetPayload(height + 1)
-		require.NoError(h.t, err)
-		require.NoError(h.t, h.joiner.config.Payloads.Append(payload))
-	}
+	h.CopyPayloads(payloadCount)
 	h.joiner.guard.startHeight = payloadCount
 }
 
@@ -61,17 +57,4 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	require.False(t, maySkip(0, 0, 10, 10), "the only claim may be false")
 	require.True(t, maySkip(0, 0, 0, 10))
 	require.True(t, maySkip(10, 10, 10, 10))
-}
-
-func TestPayloadIsUnservedOnlyIfEveryPeerLacksIt(t *testing.T) {
-	t.Parallel()
-	for expected, retentions := range map[protocol.Height][]uint64{0: {10, 10, 0}, 5: {10, 10, 15}} {
-		h := newHarness(t, 1)
-		h.ExtendSource(20)
-		for index, server := range h.servers {
-			server.config.RetainedBlocks = retentions[index]
-		}
-		h.cluster.Start()
-		require.Equal(t, expected, h.joiner.pollUnservedHeight(t.Context()))
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/statesync/history"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 )
 
@@ -94,7 +95,7 @@ func TestInvalidSettingsNameTheirKey(t *testing.T) {
 	for key, settings := range map[string]Settings{
 		"sync.route":                {Route: "fast", ServeMiBPerSecond: 1},
 		"sync.serve_mib_per_second": {Route: RouteAuto},
-		"sync.retained_blocks":      {Route: RouteAuto, ServeMiBPerSecond: 1, RetainedBlocks: minRetainedBlocks - 1},
+		"sync.retained_blocks":      {Route: RouteAuto, ServeMiBPerSecond: 1, RetainedBlocks: history.MinRetainedBlocks - 1},
 	} {
 		require.ErrorContains(t, settings.Validate(), key)
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/statesync/history"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
@@ -19,9 +19,6 @@ const (
 	RouteReplay   Route = "replay"
 	RouteSnapshot Route = "snapshot"
 )
-
-// minRetainedBlocks keeps every block that a crash makes the node execute again.
-const minRetainedBlocks = max(512, execution.MaxRewindBlocks)
 
 // Settings is the [sync] table of a node's configuration.
 type Settings struct {
@@ -46,8 +43,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("sync.route is %q, expected one of %q", s.Route, routes)
 	case s.ServeMiBPerSecond == 0:
 		return errors.New("sync.serve_mib_per_second is 0, expected at least 1")
-	case s.RetainedBlocks > 0 && s.RetainedBlocks < minRetainedBlocks:
-		return fmt.Errorf("sync.retained_blocks is %d, expected 0 or at least %d", s.RetainedBlocks, minRetainedBlocks)
+	case s.RetainedBlocks > 0 && s.RetainedBlocks < history.MinRetainedBlocks:
+		return fmt.Errorf("sync.retained_blocks is %d, expected 0 or at least %d", s.RetainedBlocks, history.MinRetainedBlocks)
 	case s.ColdAfter.Duration < 0:
 		return fmt.Errorf("sync.cold_after is %s, expected a duration that is not negative", s.ColdAfter)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/statesync/history"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -49,7 +50,7 @@ func TestReplayReportsThatAllPeersHavePruned(t *testing.T) {
 
 // prunedTracker is the Checkpoints of a node whose peers cannot certify a range that starts at or below pruneLimit.
 type prunedTracker struct {
-	Checkpoints
+	history.Checkpoints
 	pruneLimit protocol.Height
 }
 
@@ -98,7 +99,7 @@ func TestHistoryThatAllPeersHavePrunedIsMissingUntilItIsGivenUp(t *testing.T) {
 
 // fixedState replaces the state of a Readiness.
 type fixedState struct {
-	Readiness
+	history.Readiness
 	state pinapi.NodeState
 }
 

@@ -44,7 +44,7 @@ func (s *Syncer) selectSnapshot(ctx context.Context) (*snapshot.Selected, error)
 		if !s.selector.isBehind() {
 			search = nil
 		}
-		if !s.selector.prefersSnapshot(manifestDuration) || !s.maySkipBlocks(ctx) || !s.snapshotRetry.isDue() && !s.isReplayImpossible() {
+		if !s.selector.prefersSnapshot(manifestDuration) || !s.maySkipBlocks(ctx) || !s.snapshotRetry.IsDue() && !s.isReplayImpossible() {
 			s.reporter.reportStatus(s.selector.status, s.selector.replayDuration, s.selector.isBehind())
 			continue
 		}
@@ -93,8 +93,8 @@ func (s *Syncer) installSnapshot(ctx context.Context, selected *snapshot.Selecte
 		return err
 	}
 	s.hasInstalledChunks = true
-	s.snapshotRetry.resetInterval()
-	s.historyRetry.resetInterval()
+	s.snapshotRetry.ResetInterval()
+	s.History.ResetBackoff()
 	s.selector.recordInstallation()
 	return nil
 }
@@ -106,7 +106,7 @@ func (s *Syncer) measureReplay(isPreloading bool) replayProgress {
 	return replayProgress{
 		executed:            progress{uint64(executedHeight), uint64(s.config.Readiness.GetHeights().Network)},
 		indexed:             progress{uint64(observed.Tip.Height), uint64(observed.HeaderHeight)},
-		needsSkippedPayload: s.needsSkippedPayload(),
+		needsSkippedPayload: s.History.NeedsSkippedPayload(),
 		isPreloading:        isPreloading,
 	}
 }

@@ -184,3 +184,12 @@ func AddStorage(wordCount int) func(*protocol.Genesis) {
 		genesis.Accounts = append(genesis.Accounts, account)
 	}
 }
+
+// CopyPayloads appends the first payloadCount payloads to the empty log.
+func (f *Fixture) CopyPayloads(payloadCount protocol.Height) {
+	for height := range payloadCount {
+		payload, err := f.Current.Payloads.GetPayload(height + 1)
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.Empty.Payloads.Append(payload))
+	}
+}

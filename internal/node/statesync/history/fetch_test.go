@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -36,7 +36,7 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 	for range params.MaxTxGas / params.LogDataGas / logBytes {
 		code.Push(logBytes).Push(0).Op(vm.LOG0)
 	}
-	h := newHarness(t, 1, func(genesis *protocol.Genesis) {
+	h := newHarness(t, func(genesis *protocol.Genesis) {
 		genesis.Limits = protocol.BlockLimits{Gas: *loggingTransactionCount * params.MaxTxGas, TransactionCount: 128, TransactionBytes: 128 << 10}
 		genesis.Accounts = append(genesis.Accounts, protocol.Account{Address: logger, Code: code.Bytes()})
 	})
@@ -53,8 +53,8 @@ func TestBlockThatSpendsAllGasOnLogsIsServedWithinTheLimits(t *testing.T) {
 	require.Greater(t, uint64(len(execution.EncodeBlock(expected))), h.Source.Network.Limits.Gas/params.LogDataGas*9/10)
 
 	// At this rate the block takes far longer than a request's timeout.
-	for _, syncer := range h.servers {
-		syncer.server.peerHistoryLimiters[len(h.servers)].SetLimit(rate.Limit(1 << 10))
+	for _, keeper := range h.servers {
+		keeper.server.peerHistoryLimiters[len(h.servers)].SetLimit(rate.Limit(1 << 10))
 	}
 	h.cluster.Start()
 	heights := gaps.Range{First: 1, Last: 1}
@@ -101,7 +101,7 @@ func (s *truncatingService) Request(_ context.Context, to quorum.ValidatorIndex,
 func TestValidatorThatSendsShortHistoryRepliesLosesItsRank(t *testing.T) {
 	t.Parallel()
 	const blockCount = 5
-	h := newHarness(t, 1)
+	h := newHarness(t)
 	h.ExtendSource(blockCount)
 	heights := gaps.Range{First: 1, Last: blockCount}
 	items, err := h.servers[0].server.readHistoryItems(historyRequest{kindHeader, heights})

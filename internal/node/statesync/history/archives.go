@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -19,26 +19,26 @@ const (
 
 // watchArchives warns a pruning node's operator while too few of its peers keep the whole history, from which the
 // network can be replayed. Pruning continues, because a full disk would stop the validator.
-func (s *Syncer) watchArchives(ctx context.Context) error {
-	for s.config.RetainedBlocks > 0 && concurrency.Sleep(ctx, archivePollInterval) {
-		s.checkArchives(ctx)
+func (k *Keeper) watchArchives(ctx context.Context) error {
+	for k.config.RetainedBlocks > 0 && concurrency.Sleep(ctx, archivePollInterval) {
+		k.checkArchives(ctx)
 	}
 	return nil
 }
 
 // checkArchives relies on the peers' claims.
-func (s *Syncer) checkArchives(ctx context.Context) {
-	archiveCount, expectedCount := 0, min(sufficientArchiveCount, s.config.Network.ValidatorSet.WeakQuorum())
-	peers := slices.Concat(s.config.Mesh.ListConnectedPeers(), p2p.Followers{Mesh: s.config.Mesh}.ListConnectedPeers())
-	for _, report := range peerpoll.PollPeers[*gapReport](ctx, s.config.Logger, s.gapReportService, peers, buildEmptyRequest) {
+func (k *Keeper) checkArchives(ctx context.Context) {
+	archiveCount, expectedCount := 0, min(sufficientArchiveCount, k.config.Network.ValidatorSet.WeakQuorum())
+	peers := slices.Concat(k.config.Mesh.ListConnectedPeers(), p2p.Followers{Mesh: k.config.Mesh}.ListConnectedPeers())
+	for _, report := range peerpoll.PollPeers[*gapReport](ctx, k.config.Logger, k.gapReportService, peers, buildEmptyRequest) {
 		// A follower reports the heights above its head as a gap.
-		if report != nil && report.RetainedBlocks == 0 && len(report.Payloads.LimitHeights(s.getPruneLimit())) == 0 {
+		if report != nil && report.RetainedBlocks == 0 && len(report.Payloads.LimitHeights(k.getPruneLimit())) == 0 {
 			archiveCount++
 		}
 	}
-	s.hasFewArchives.Store(archiveCount < expectedCount)
+	k.hasFewArchives.Store(archiveCount < expectedCount)
 	if archiveCount < expectedCount && ctx.Err() == nil {
-		s.config.Logger.Warn("too few connected nodes keep the history that this node prunes; set sync.retained_blocks = 0 on more nodes",
+		k.config.Logger.Warn("too few connected nodes keep the history that this node prunes; set sync.retained_blocks = 0 on more nodes",
 			"archive_count", archiveCount, "expected_count", expectedCount)
 	}
 }

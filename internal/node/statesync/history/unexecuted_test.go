@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -39,7 +39,7 @@ func (f fixedReplies) Request(ctx context.Context, to quorum.ValidatorIndex, _ [
 
 func TestUnexecutedBlocksComeOnlyFromAPeerThatTellsTheTruth(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
+	h := newHarness(t)
 	h.ExtendSource(2)
 	heights, last := gaps.Range{First: 1, Last: 2}, h.Source.Chain.Head().Load()
 	for height := heights.First; height <= heights.Last; height++ {

@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"testing"
@@ -20,9 +20,9 @@ func TestPruningNodeReportsTooFewArchives(t *testing.T) {
 		"archives that lack one": {[]uint64{0, 0, 0}, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newHarness(t, 1)
+			h := newHarness(t)
 			h.ExtendSource(20)
-			h.copyPayloads(20)
+			h.CopyPayloads(20)
 			for height := range protocol.Height(20) {
 				payload, err := h.joiner.config.Payloads.GetPayload(height + 1)
 				require.NoError(t, err)
@@ -38,7 +38,7 @@ func TestPruningNodeReportsTooFewArchives(t *testing.T) {
 			}
 			h.cluster.Start()
 			h.joiner.checkArchives(t.Context())
-			require.Equal(t, test.hasFewArchives, h.joiner.GetStatus().HasFewArchives)
+			require.Equal(t, test.hasFewArchives, h.joiner.getStatus().HasFewArchives)
 		})
 	}
 }

@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -54,44 +54,44 @@ func checkReportedGaps(set gaps.Set) error {
 }
 
 // serveGapReport omits the records of a cold directory that is not mounted, and of files that cannot be opened, so that peers wait for them.
-func (s *Syncer) serveGapReport(quorum.ValidatorIndex, []byte) ([]byte, error) {
-	pruneLimit := s.getPruneLimit()
+func (k *Keeper) serveGapReport(quorum.ValidatorIndex, []byte) ([]byte, error) {
+	pruneLimit := k.getPruneLimit()
 	unretained := gaps.Set(nil).AddRange(gaps.Range{First: 1, Last: pruneLimit})
-	if s.config.Signer == nil {
+	if k.config.Signer == nil {
 		// The node of a replaced key receives no further blocks.
-		unretained = unretained.AddRange(gaps.Range{First: s.getExecutedHeight() + 1, Last: math.MaxInt64})
+		unretained = unretained.AddRange(gaps.Range{First: k.getExecutedHeight() + 1, Last: math.MaxInt64})
 	}
 	buildSet := func(missing gaps.Set) gaps.Set {
 		missing = missing.AddSet(unretained)
 		return missing[:min(len(missing), maxReportedGaps)]
 	}
-	payloads, chain := s.config.Payloads, s.config.Chain
+	payloads, chain := k.config.Payloads, k.config.Chain
 	return protocol.MustEncodeRLP(gapReport{
-		RetainedBlocks: s.config.RetainedBlocks, PruneLimit: pruneLimit, Headers: buildSet(chain.ListGaps()),
+		RetainedBlocks: k.config.RetainedBlocks, PruneLimit: pruneLimit, Headers: buildSet(chain.ListGaps()),
 		Payloads: buildSet(addDefiniteLoss(payloads.ListGaps(), payloads.GetColdLoss())), Blocks: buildSet(addDefiniteLoss(chain.ListGaps(), chain.GetColdLoss())),
 	}), nil
 }
 
 // pollGapReports returns a report for each connected validator and follower, which is empty for one that fails.
 // It updates unservedHeight.
-func (s *Syncer) pollGapReports(ctx context.Context) (reports []gapReport) {
-	validators := s.config.Mesh.ListConnectedPeers()
+func (k *Keeper) pollGapReports(ctx context.Context) (reports []gapReport) {
+	validators := k.config.Mesh.ListConnectedPeers()
 	var unserved gaps.Set
 	if len(validators) > 0 {
-		unserved = unserved.AddRange(gaps.Range{First: 1, Last: s.config.Readiness.GetHeights().Network})
+		unserved = unserved.AddRange(gaps.Range{First: 1, Last: k.config.Readiness.GetHeights().Network})
 	}
-	peers := slices.Concat(validators, p2p.Followers{Mesh: s.config.Mesh}.ListConnectedPeers())
-	for _, report := range peerpoll.PollPeers[gapReport](ctx, s.config.Logger, s.gapReportService, peers, buildEmptyRequest) {
+	peers := slices.Concat(validators, p2p.Followers{Mesh: k.config.Mesh}.ListConnectedPeers())
+	for _, report := range peerpoll.PollPeers[gapReport](ctx, k.config.Logger, k.gapReportService, peers, buildEmptyRequest) {
 		reports, unserved = append(reports, report), unserved.IntersectSet(report.Payloads)
 	}
-	s.unservedHeight.Store(unserved.GetHighest().Last)
+	k.unservedHeight.Store(unserved.GetHighest().Last)
 	return reports
 }
 
-// pollUnservedHeight returns a new value of unservedHeight.
-func (s *Syncer) pollUnservedHeight(ctx context.Context) protocol.Height {
-	s.pollGapReports(ctx)
-	return s.unservedHeight.Load()
+// PollUnservedHeight asks the peers, and returns the new result of GetUnservedHeight.
+func (k *Keeper) PollUnservedHeight(ctx context.Context) protocol.Height {
+	k.pollGapReports(ctx)
+	return k.unservedHeight.Load()
 }
 
 func buildEmptyRequest(quorum.ValidatorIndex) any { return struct{}{} }

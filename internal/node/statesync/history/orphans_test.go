@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 var lostReorg = system.Reorg{LocalHeight: 1, OldPinHeight: 1, OldPinHash: chainhash.Hash{1}}
 
 // startOrphanBackfill starts that of a current validator that has listed reorg as its only one.
-func (h *harness) startOrphanBackfill(reorg system.Reorg) *Syncer {
+func (h *harness) startOrphanBackfill(reorg system.Reorg) *Keeper {
 	b := &h.servers[0].orphans
 	h.ExtendSource(1)
 	h.Pin = h.Source.External.MineBlock(h.Source.External.MineBlock(h.Source.External.Genesis))
@@ -42,33 +42,33 @@ func (h *harness) waitForMissingBranches(expectedCount uint64) {
 
 func TestNewPeerEndsTheBackoffOfOrphanedBranches(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
-	h.servers[0].orphans.retry = backoff{retryTime: time.Now().Add(time.Hour), peerCount: len(h.servers) - 1}
+	h := newHarness(t)
+	h.servers[0].orphans.retry.RecordFailure(time.Hour, time.Hour)
 	h.startOrphanBackfill(system.Reorg{LocalHeight: 1})
 	h.waitForMissingBranches(0)
 }
 
 func TestBranchOfPrunedBlocksIsNotMissing(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
+	h := newHarness(t)
 	h.servers[0].config.RetainedBlocks = 1
 	s := h.startOrphanBackfill(lostReorg)
 	h.waitForMissingBranches(0)
-	require.Contains(t, s.GetStatus().History.Pruned, "branches:1")
+	require.Contains(t, s.getStatus().History.Pruned, "branches:1")
 }
 
 func TestBranchThatNoValidatorHoldsIsMissingUntilItIsGivenUp(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, 1)
+	h := newHarness(t)
 	branch := gaps.Set{{First: 1, Last: 1}}
 	h.servers[0].orphans.branches.Store(branchHoldings{held: branch}) // The next read finds that a body is gone.
 	s := h.startOrphanBackfill(lostReorg)
 	h.waitForMissingBranches(1)
 	// The pinned chain counts as a further branch, because the harness has no bodies.
-	require.EqualValues(t, 2, s.GetStatus().MissingBranchCount)
+	require.EqualValues(t, 2, s.getStatus().MissingBranchCount)
 
 	require.NoError(t, s.config.GivenUpFile.WriteRanges(inventory.Ranges{inventory.Branches: branch}))
 	require.NoError(t, s.loadGivenUpRanges())
-	require.EqualValues(t, 1, s.GetStatus().MissingBranchCount)
-	require.Equal(t, "branches:1", s.GetStatus().History.GivenUp)
+	require.EqualValues(t, 1, s.getStatus().MissingBranchCount)
+	require.Equal(t, "branches:1", s.getStatus().History.GivenUp)
 }

@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/inventory"
+	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -30,12 +31,12 @@ const (
 // that a later reorg may remove. A replay needs them, the external network forgets them, and a node that
 // installed a snapshot has none below its pin. It also lets the observer prune the bodies of all other forks.
 type orphanBackfill struct {
-	config Config
-	// getPruneLimit is Syncer.getPruneLimit.
+	config *Config
+	// getPruneLimit is Keeper.getPruneLimit.
 	getPruneLimit    func() protocol.Height
 	getGivenUpRanges func() inventory.Ranges
 
-	retry   backoff
+	retry   peerpoll.Backoff
 	warning rate.Sometimes
 	// reorgs has the listed reorgs in order. That with number n is at index n-1.
 	reorgs      []system.Reorg
@@ -81,8 +82,8 @@ func (b *orphanBackfill) run(ctx context.Context) error {
 
 // fetchBranches makes one attempt for each absent branch, if that is due.
 func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin) error {
-	b.retry.observePeers(b.config.Mesh)
-	if len(b.listAbsentBranches()) == 0 || !b.retry.isDue() {
+	b.retry.ObservePeers(b.config.Mesh)
+	if len(b.listAbsentBranches()) == 0 || !b.retry.IsDue() {
 		return nil
 	}
 	if err := b.storeBranches(ctx, b.listAbsentBranches(), pin); err != nil {
@@ -90,10 +91,10 @@ func (b *orphanBackfill) fetchBranches(ctx context.Context, pin protocol.Pin) er
 	}
 	absent := inventory.Ranges{inventory.Branches: b.listAbsentBranches()}
 	if absent.IsEmpty() {
-		b.retry.resetInterval()
+		b.retry.ResetInterval()
 		return nil
 	}
-	b.retry.recordFailure(maxHistoryRetryInterval)
+	b.retry.RecordFailure(pollInterval, maxHistoryRetryInterval)
 	if missing := absent.RemoveRanges(b.getGivenUpRanges()); !missing.IsEmpty() {
 		b.warning.Do(func() {
 			b.config.Logger.Warn("no validator served the bodies of some orphaned pins: "+giveUpHint, "missing", missing.String())
@@ -185,6 +186,6 @@ func (b *orphanBackfill) listReorgs(head *execution.Block) error {
 		}
 	}
 	b.reorgs = append(b.reorgs, added...)
-	b.retry.resetInterval()
+	b.retry.ResetInterval()
 	return nil
 }

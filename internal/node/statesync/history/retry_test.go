@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -32,10 +32,10 @@ func (p *refusingPeer) Request(context.Context, quorum.ValidatorIndex, []byte) (
 func TestGapThatBlocksExecutionIsRetriedDuringTheBackoff(t *testing.T) {
 	t.Parallel()
 	const failureCount = 5
-	h := newHarness(t, 1)
+	h := newHarness(t)
 	h.ExtendSource(3)
 	require.NoError(t, h.joiner.config.Payloads.SkipTo(h.servers[0].config.Payloads.Last().Load()))
-	require.EqualValues(t, 2, h.joiner.GetStatus().MissingBlockCount)
+	require.EqualValues(t, 2, h.joiner.getStatus().MissingBlockCount)
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -43,6 +43,7 @@ func TestGapThatBlocksExecutionIsRetriedDuringTheBackoff(t *testing.T) {
 	h.joiner.historyFetcher = peerfetch.New(peer, peer)
 	h.cluster.Start()
 	require.Eventually(t, func() bool { return len(h.joiner.config.Mesh.ListConnectedPeers()) == len(h.servers) }, waitTimeout, pollInterval/100)
-	h.joiner.historyRetry = backoff{retryTime: time.Now().Add(time.Hour), peerCount: len(h.servers)}
-	require.ErrorIs(t, h.joiner.maintainHistory(ctx), context.Canceled)
+	h.joiner.historyRetry.ObservePeers(h.joiner.config.Mesh)
+	h.joiner.historyRetry.RecordFailure(time.Hour, time.Hour)
+	require.ErrorIs(t, h.joiner.MaintainHistory(ctx), context.Canceled)
 }

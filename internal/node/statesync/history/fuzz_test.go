@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"log/slog"
@@ -15,7 +15,7 @@ import (
 
 // FuzzMessageCost passes one input to every service, and to the decoder of the replies that no hash protects.
 func FuzzMessageCost(f *testing.F) {
-	h := newHarness(f, 1)
+	h := newHarness(f)
 	h.ExtendSource(3)
 	s := h.servers[0].server
 	s.config.Logger = slog.New(slog.DiscardHandler)

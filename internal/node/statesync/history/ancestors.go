@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -19,15 +19,15 @@ const maxCachedAncestors = 1 << 16
 
 // ancestorLinker verifies the hash of an old block by following parent hashes down from a trusted descendant.
 type ancestorLinker struct {
-	syncer *Syncer
+	keeper *Keeper
 	// turn permits one download at a time, so the requests of peers cannot multiply them.
 	turn *semaphore.Weighted
 	// hashes has verified hashes at multiples of maxHistoryItems, from which a retry continues.
 	hashes *lru.Cache[protocol.Height, common.Hash]
 }
 
-func newAncestorLinker(s *Syncer) ancestorLinker {
-	return ancestorLinker{syncer: s, turn: semaphore.NewWeighted(1), hashes: lru.NewCache[protocol.Height, common.Hash](maxCachedAncestors)}
+func newAncestorLinker(k *Keeper) ancestorLinker {
+	return ancestorLinker{keeper: k, turn: semaphore.NewWeighted(1), hashes: lru.NewCache[protocol.Height, common.Hash](maxCachedAncestors)}
 }
 
 // linkAncestor returns the ancestor of block at height, or errkind.ErrUnavailable if neither this node nor a peer has a header in between.
@@ -57,14 +57,14 @@ func (l ancestorLinker) followParentHashes(ctx context.Context, block protocol.C
 	if ctx.Err() != nil {
 		return block, errkind.Unavailablef("the download of header %d was canceled", block.Height)
 	}
-	own, err := l.syncer.config.Chain.GetHeader(block.Height)
+	own, err := l.keeper.config.Chain.GetHeader(block.Height)
 	if err == nil && own.Hash() == block.BlockHash {
 		return protocol.Checkpoint{Height: block.Height - 1, BlockHash: own.ParentHash}, nil
 	}
 	if err != nil && !errors.Is(err, errkind.ErrUnavailable) {
 		return block, err
 	}
-	headers, err := l.syncer.fetchHeaders(ctx, gaps.Range{First: firstHeight, Last: block.Height}, block.BlockHash)
+	headers, err := l.keeper.fetchHeaders(ctx, gaps.Range{First: firstHeight, Last: block.Height}, block.BlockHash)
 	if err != nil {
 		return block, err
 	}
@@ -73,15 +73,15 @@ func (l ancestorLinker) followParentHashes(ctx context.Context, block protocol.C
 
 // FetchAncestorHash returns the hash of an executed block that this node may have pruned. It starts at the nearest
 // block whose hash the state records, so the result depends on no certificate and on no peer's claim.
-func (s *Syncer) FetchAncestorHash(ctx context.Context, height protocol.Height) (common.Hash, error) {
-	head := s.config.Chain.Head().Load()
+func (k *Keeper) FetchAncestorHash(ctx context.Context, height protocol.Height) (common.Hash, error) {
+	head := k.config.Chain.Head().Load()
 	if height == 0 || height > head.Height() {
 		return common.Hash{}, errkind.Unavailablef("block %d is outside the executed heights 1..%d", height, head.Height())
 	}
 	nearest := protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
 	var readErr error
 	sort.Search(int(head.Height()-height), func(distance int) bool {
-		recorded, err := s.config.Chain.FindRecordedBlock(height + protocol.Height(distance))
+		recorded, err := k.config.Chain.FindRecordedBlock(height + protocol.Height(distance))
 		readErr = errors.Join(readErr, err)
 		isDescendant := err == nil && recorded.Height >= height
 		if isDescendant {
@@ -92,20 +92,20 @@ func (s *Syncer) FetchAncestorHash(ctx context.Context, height protocol.Height) 
 	if readErr != nil {
 		return common.Hash{}, readErr
 	}
-	ancestor, err := s.recordedLinker.linkAncestor(ctx, nearest, height)
+	ancestor, err := k.recordedLinker.linkAncestor(ctx, nearest, height)
 	return ancestor.BlockHash, err
 }
 
 // linkAcrossGap is linkAncestor from the stored block above the gap that holds the child of height.
 // A peer that has lost cold records still has their headers.
-func (s *Syncer) linkAcrossGap(ctx context.Context, height protocol.Height) (protocol.Checkpoint, error) {
-	missing, isMissing := errors.AsType[*gaps.MissingError](s.config.Chain.ListGaps().CheckStored(height+1, height+1))
+func (k *Keeper) linkAcrossGap(ctx context.Context, height protocol.Height) (protocol.Checkpoint, error) {
+	missing, isMissing := errors.AsType[*gaps.MissingError](k.config.Chain.ListGaps().CheckStored(height+1, height+1))
 	if !isMissing {
 		return protocol.Checkpoint{}, errkind.Unavailablef("block %d is in no gap", height+1)
 	}
-	child, err := s.config.Chain.GetHeader(missing.Gap.Last + 1)
+	child, err := k.config.Chain.GetHeader(missing.Gap.Last + 1)
 	if err != nil {
 		return protocol.Checkpoint{}, err
 	}
-	return s.storedLinker.linkAncestor(ctx, protocol.Checkpoint{Height: missing.Gap.Last, BlockHash: child.ParentHash}, height)
+	return k.storedLinker.linkAncestor(ctx, protocol.Checkpoint{Height: missing.Gap.Last, BlockHash: child.ParentHash}, height)
 }

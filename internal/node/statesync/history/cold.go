@@ -1,4 +1,4 @@
-package statesync
+package history
 
 import (
 	"context"
@@ -24,10 +24,10 @@ const (
 )
 
 // scrubColdFiles finds damaged records that no client reads, while a peer may still have a copy.
-func (s *Syncer) scrubColdFiles(ctx context.Context) error {
-	limiter := rate.NewLimiter(scrubBytesPerSecond, targetChunkBytes)
-	for pause := pollInterval; s.config.ColdDirectory != "" && concurrency.Sleep(ctx, pause); pause = coldRetryInterval {
-		if err := errors.Join(s.config.Payloads.ScrubColdFiles(ctx, limiter), s.config.Chain.ScrubColdFiles(ctx, limiter)); err != nil && ctx.Err() == nil {
+func (k *Keeper) scrubColdFiles(ctx context.Context) error {
+	limiter := rate.NewLimiter(scrubBytesPerSecond, targetReplyBytes)
+	for pause := pollInterval; k.config.ColdDirectory != "" && concurrency.Sleep(ctx, pause); pause = coldRetryInterval {
+		if err := errors.Join(k.config.Payloads.ScrubColdFiles(ctx, limiter), k.config.Chain.ScrubColdFiles(ctx, limiter)); err != nil && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -35,26 +35,26 @@ func (s *Syncer) scrubColdFiles(ctx context.Context) error {
 }
 
 // moveOldHistory moves payloads and receipts to the cold directory. While that fails they stay where they are.
-func (s *Syncer) moveOldHistory(ctx context.Context) error {
-	if err := s.checkColdFiles(); err != nil {
+func (k *Keeper) moveOldHistory(ctx context.Context) error {
+	if err := k.CheckColdFiles(); err != nil {
 		return err
 	}
 	checkTime := time.Now()
-	for interval := pollInterval; s.config.ColdDirectory != "" && concurrency.Sleep(ctx, interval); {
+	for interval := pollInterval; k.config.ColdDirectory != "" && concurrency.Sleep(ctx, interval); {
 		if time.Since(checkTime) >= coldRetryInterval {
-			if err := s.checkColdFiles(); err != nil {
+			if err := k.CheckColdFiles(); err != nil {
 				return err
 			}
 			checkTime = time.Now()
 		}
-		heights, hotCount := s.config.Readiness.GetHeights(), max(s.config.Readiness.CountBlocks(s.config.ColdAfter.Duration), minRetainedBlocks)
+		heights, hotCount := k.config.Readiness.GetHeights(), max(k.config.Readiness.CountBlocks(k.config.ColdAfter), MinRetainedBlocks)
 		limit := max(min(heights.Executed, heights.Finalized), hotCount) - hotCount
-		switch err := errors.Join(s.config.Payloads.MovePayloads(ctx, limit), s.config.Chain.MoveReceipts(ctx, limit)); {
+		switch err := errors.Join(k.config.Payloads.MovePayloads(ctx, limit), k.config.Chain.MoveReceipts(ctx, limit)); {
 		case errors.Is(err, errkind.ErrCorrupt):
 			return err
 		case err != nil && ctx.Err() == nil:
 			interval = coldRetryInterval
-			s.config.Logger.Error("cannot move old history to sync.cold_directory", "retry_in", interval, "error", err)
+			k.config.Logger.Error("cannot move old history to sync.cold_directory", "retry_in", interval, "error", err)
 		default:
 			interval = pollInterval
 		}
@@ -62,8 +62,9 @@ func (s *Syncer) moveOldHistory(ctx context.Context) error {
 	return nil
 }
 
-func (s *Syncer) checkColdFiles() error {
-	return errors.Join(s.config.Payloads.CheckColdFiles(), s.config.Chain.CheckColdFiles())
+// CheckColdFiles updates the records that are known to be lost.
+func (k *Keeper) CheckColdFiles() error {
+	return errors.Join(k.config.Payloads.CheckColdFiles(), k.config.Chain.CheckColdFiles())
 }
 
 // addRestorableLoss returns missing with the heights of loss that backfill may fetch.
@@ -80,11 +81,11 @@ func addDefiniteLoss(missing gaps.Set, loss coldstore.Loss) gaps.Set {
 	return addRestorableLoss(missing, loss)
 }
 
-// restorePayloads fetches the unreadable payloads of a cold file into the log, from where
+// RestorePayloads fetches the unreadable payloads of a cold file into the log, from where
 // moveOldHistory writes the file again. The hash chain starts at the next readable payload.
-func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error {
+func (k *Keeper) RestorePayloads(ctx context.Context, heights gaps.Range) error {
 	for !heights.IsEmpty() {
-		child, err := s.config.Payloads.GetPayload(heights.Last + 1)
+		child, err := k.config.Payloads.GetPayload(heights.Last + 1)
 		if unreadable, isUnreadable := errors.AsType[*coldstore.UnreadableError](err); isUnreadable {
 			heights.Last = unreadable.Heights.Last
 			continue
@@ -92,11 +93,11 @@ func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error 
 		if err != nil {
 			return err
 		}
-		payloads, err := s.fetchPayloads(ctx, heights, child.ParentHash)
+		payloads, err := k.fetchPayloads(ctx, heights, child.ParentHash)
 		if err != nil {
 			return err
 		}
-		if err := s.config.Payloads.BackfillPayloads(payloads); err != nil {
+		if err := k.config.Payloads.BackfillPayloads(payloads); err != nil {
 			return err
 		}
 		heights.Last = payloads[len(payloads)-1].Height - 1
@@ -106,25 +107,25 @@ func (s *Syncer) restorePayloads(ctx context.Context, heights gaps.Range) error 
 
 // readColdItems answers request from the files that an earlier database has left in the cold directory. They have
 // no headers, so blocks need a peer that has kept those. The caller verifies the items.
-func (s *Syncer) readColdItems(ctx context.Context, request historyRequest, lastHash common.Hash) [][]byte {
+func (k *Keeper) readColdItems(ctx context.Context, request historyRequest, lastHash common.Hash) [][]byte {
 	heights := request.Heights
-	if request.Kind == kindHeader || s.findColdHeight(request.Kind, gaps.Range{First: heights.Last, Last: heights.Last}) == 0 {
+	if request.Kind == kindHeader || k.findColdHeight(request.Kind, gaps.Range{First: heights.Last, Last: heights.Last}) == 0 {
 		return nil
 	}
 	readItem := func(height protocol.Height) ([]byte, error) {
-		if _, encoding := s.config.Payloads.FindColdPayload(gaps.Range{First: height, Last: height}); encoding != nil {
+		if _, encoding := k.config.Payloads.FindColdPayload(gaps.Range{First: height, Last: height}); encoding != nil {
 			return encoding, nil
 		}
 		return nil, errkind.ErrUnavailable
 	}
 	if request.Kind == kindBlock {
-		headers, err := s.fetchHeaders(ctx, heights, lastHash)
+		headers, err := k.fetchHeaders(ctx, heights, lastHash)
 		if err != nil {
 			return nil
 		}
 		heights.First = heights.Last + 1 - protocol.Height(len(headers))
 		readItem = func(height protocol.Height) ([]byte, error) {
-			if _, transactions, receipts := s.config.Chain.FindColdContent(gaps.Range{First: height, Last: height}); receipts != nil {
+			if _, transactions, receipts := k.config.Chain.FindColdContent(gaps.Range{First: height, Last: height}); receipts != nil {
 				return execution.EncodeBlockParts(headers[heights.Last-height], transactions, receipts), nil
 			}
 			return nil, errkind.ErrUnavailable
@@ -135,63 +136,63 @@ func (s *Syncer) readColdItems(ctx context.Context, request historyRequest, last
 }
 
 // findColdHeight returns the highest of heights for which a cold file has the payload or the receipts, or 0.
-func (s *Syncer) findColdHeight(kind itemKind, heights gaps.Range) (height protocol.Height) {
+func (k *Keeper) findColdHeight(kind itemKind, heights gaps.Range) (height protocol.Height) {
 	if kind == kindPayload {
-		height, _ = s.config.Payloads.FindColdPayload(heights)
+		height, _ = k.config.Payloads.FindColdPayload(heights)
 	} else {
-		height, _, _ = s.config.Chain.FindColdContent(heights)
+		height, _, _ = k.config.Chain.FindColdContent(heights)
 	}
 	return height
 }
 
 // findNextSourceHeight is findResumeHeight with the cold files as a further source. If they have
 // failed.Last, a header is missing, and only reports show where one exists again.
-func (s *Syncer) findNextSourceHeight(kind itemKind, failed gaps.Range, reports []gapReport) protocol.Height {
+func (k *Keeper) findNextSourceHeight(kind itemKind, failed gaps.Range, reports []gapReport) protocol.Height {
 	peerHeight := findResumeHeight(failed, reports)
-	if coldHeight := s.findColdHeight(kind, gaps.Range{First: peerHeight + 1, Last: failed.Last}); coldHeight < failed.Last {
+	if coldHeight := k.findColdHeight(kind, gaps.Range{First: peerHeight + 1, Last: failed.Last}); coldHeight < failed.Last {
 		return max(peerHeight, coldHeight)
 	}
 	return peerHeight
 }
 
-// adoptColdPayloads extends the log over the cold files that continue it, and reports whether replay can expect the next payload.
+// AdoptColdPayloads extends the log over the cold files that continue it, and reports whether replay can expect the next payload.
 // It is only for payloads that no peer serves, because the files may be of a history that a restore of all validators has discarded.
-func (s *Syncer) adoptColdPayloads() bool {
-	head, isWaitingForPin := s.config.Chain.Head().Load(), false
-	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: s.getFinalHeight()}, head.MixDigest()
+func (k *Keeper) AdoptColdPayloads() bool {
+	head, isWaitingForPin := k.config.Chain.Head().Load(), false
+	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: k.GetFinalHeight()}, head.MixDigest()
 	if head.Height() == 0 {
-		parentHash = s.config.Network.Epochs.List()[0].GenesisPayload().Hash
+		parentHash = k.config.Network.Epochs.List()[0].GenesisPayload().Hash
 	}
-	if s.isPayloadStored(heights.First) {
+	if k.IsPayloadStored(heights.First) {
 		return true
 	}
 	for distance := protocol.Height(1); ; distance *= 2 {
-		payload := s.config.Payloads.FindColdContinuation(parentHash, heights)
+		payload := k.config.Payloads.FindColdContinuation(parentHash, heights)
 		if payload == nil {
 			return isWaitingForPin
 		}
 		// Consensus needs the header of the last pin, which may be orphaned and forgotten by all peers.
-		if isWaitingForPin = s.checkPinHeader(payload.Pin) != nil; isWaitingForPin || payload.Epoch > s.config.Network.Epoch() {
+		if isWaitingForPin = k.checkPinHeader(payload.Pin) != nil; isWaitingForPin || payload.Epoch > k.config.Network.Epoch() {
 			heights.Last = payload.Height - min(payload.Height, distance)
 			continue
 		}
-		s.config.Logger.Info("no validator serves the next payload; replaying those in sync.cold_directory", "last_height", payload.Height)
-		if err := s.config.Payloads.AdoptColdPayloads(heights.First, payload); err != nil {
-			s.config.Logger.Error("cannot use the payloads in sync.cold_directory", "error", err)
+		k.config.Logger.Info("no validator serves the next payload; replaying those in sync.cold_directory", "last_height", payload.Height)
+		if err := k.config.Payloads.AdoptColdPayloads(heights.First, payload); err != nil {
+			k.config.Logger.Error("cannot use the payloads in sync.cold_directory", "error", err)
 		}
 		return true
 	}
 }
 
 // checkBlocksBelowGaps compares the block below each gap with its hash in the state, because no hash chain links it to the head.
-func (s *Syncer) checkBlocksBelowGaps() error {
-	for _, gap := range s.config.Chain.ListGaps() {
+func (k *Keeper) checkBlocksBelowGaps() error {
+	for _, gap := range k.config.Chain.ListGaps() {
 		height := gap.First - 1
-		recorded, err := s.config.Chain.FindRecordedBlock(height)
+		recorded, err := k.config.Chain.FindRecordedBlock(height)
 		if err != nil || height == 0 || recorded.Height != height {
 			continue
 		}
-		if header, err := s.config.Chain.GetHeader(height); err == nil && header.Hash() != recorded.BlockHash {
+		if header, err := k.config.Chain.GetHeader(height); err == nil && header.Hash() != recorded.BlockHash {
 			return errkind.MarkIrreplaceable(errkind.Corruptf("block %d has hash %s, expected %s: it is of a discarded history, so also empty any sync.cold_directory",
 				height, header.Hash(), recorded.BlockHash))
 		}
