@@ -127,3 +127,45 @@ The same scenario ran on 7 new VMs at `e065d5e`, without a cap on bandwidth. We 
 - A serving validator and the returning one each read 45 to 85 MB/s from disk, and spent over 40% of the VM's CPU time in the kernel. `madvise` for single lookups was 17 and 20% of their profiles.
 - The page cache had 7 to 9 GB. So the next step is less anonymous memory, not faster scans.
 - The returning validator also spent 11% of its profile on messages of its peers, probably as a witness for late transactions.
+
+## Leases instead of a lifetime
+
+A server dropped a snapshot after 15 minutes, and a search gave up after 2. Worse, a requester asked all validators to hash once 10 s had passed without a certificate, and a build at full size takes longer than that.
+So at full size the choice of 63 builders above had no effect. Each of these timeouts guessed whether work would end.
+
+| Question | Rejected on paper | Chosen |
+|---|---|---|
+| What keeps a snapshot? | Requests for its chunks. The fetcher prefers fast peers, so the slow ones would drop it, and fast liars could then withhold the rest. | A lease that the requester renews at every validator while it downloads |
+| What bounds a liar? | A claimed count of chunks that must rise. It cannot be verified, and bounds the time, although the disk depends on the number of snapshots. | One lease of each kind for each peer: one index and one state |
+| What bounds 49 liars? | A few slots for long leases. Liars would take them, and no slow download could ever end. | Only the free space, as before. **This bound is weaker than that of the lifetime**, which limited the kept data to the changes of 15 minutes. |
+| How are builders added late? | Ask more validators when the first fail. After a long build they can no longer export that height. | Every validator holds the snapshot from the start, and only the builders read it. All of them then keep replaced data, not 63. |
+| When is a build late? | A constant. It is wrong for some size of the state. | Never while f+1 builders work. The last ones get as long again as the others took, and the minimum doubles after each failure. |
+| Which build is next? | The highest, as before. Without the timeout that requested a new height, liars could starve an honest build. | The highest and the earliest in turn |
+| What does a restarted node request? | The latest height, if its first poll finds no certificate. That would move its lease, and so drop the snapshot that it has almost downloaded. | The interrupted height, until the validators refuse it |
+
+The first version had no timeout for the block of a certified snapshot. If the peers had pruned it, the node renewed its lease and retried for ever. That wait has 2 minutes again, after which the chunks are deleted.
+
+`TestDownloadThatTakesAnHourCompletes` and the other tests of package `snapshot` run real stores, servers and a client under a fake clock, with function calls for the network. No download of an hour ran in real time.
+If f+1 validators have signed the first part of an index, and too few can sign a later one, the node retries that snapshot with growing timeouts, and replays in between. It selects no other while the first part is offered.
+
+## Answering within 2 minutes after 20,000 external blocks
+
+Not built. A node must [search every skipped block](ended-epochs.md) for an end anchor, because the signers of its snapshot may be retired. The roofline at 1 Gbit/s, all calculated:
+
+| Transfer | Bytes | Time |
+|---|---|---|
+| Snapshot | 4.6 GB | 37 s |
+| 20,000 blocks of 1.5 MB | 30 GB | 240 s |
+| Both, on one link | 34.6 GB | 277 s |
+
+So no tuning of the scan reaches 2 minutes: it would need 2.3 Gbit/s. The node needs a short proof that an anchor is *absent*, and Bitcoin's headers commit to no such proof.
+
+| Design | Bytes | Verdict |
+|---|---|---|
+| The validators sign that they found no end anchor | None | Retired keys sign the same. |
+| Scan only recent blocks, in which the current validators repeat every end anchor | 1.5 MB for each block of the window | A halt or censorship for one window permits a false answer, which is a timeout again. The fees grow with each epoch. |
+| BIP 158 filters, with an output of the end anchor to a fixed script, because filters omit `OP_RETURN` | About 20 kB a block: 400 MB, 3 s | No header commits to a filter, so a lying external peer could hide an end. Today it can only delay. Anyone can pay that script in each block, which restores the 30 GB. |
+| A chain of anchors: each spends an output of the previous one, and an end anchor counts only in that chain | About 1.5 kB for each anchor with its Merkle proof: 30 MB at one for each block | **Keeps the rule.** An output is spent once, so a chain that reaches a recent block without an end anchor proves that there is none. Any peer may supply it. |
+
+With the last design the roofline is the snapshot's 37 s. It needs an output that only a quorum can spend, and so threshold signatures or a large multisignature script, where each validator now anchors from its own wallet.
+It also needs a rules version, and a way to continue if that output is lost. A node without a recent link of the chain would still scan every block.

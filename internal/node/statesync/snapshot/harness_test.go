@@ -132,6 +132,9 @@ func (h *harness) ListConnectedPeers() (peers []quorum.ValidatorIndex) {
 func (*harness) IsReceivingResponse(quorum.ValidatorIndex) bool { return false }
 
 func (h *harness) FetchSkipTarget(_ context.Context, height protocol.Height, _ common.Hash) (*protocol.SealedPayload, error) {
+	if err := h.Current.Payloads.ListGaps().CheckStored(height, height); err != nil {
+		return nil, err
+	}
 	return h.Current.Payloads.GetPayload(height)
 }
 
