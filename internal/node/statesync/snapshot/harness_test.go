@@ -47,20 +47,23 @@ type harness struct {
 
 var initializeCodecs sync.Once
 
-// runWithFakeClock calls test with a harness of 4 validators whose source has reached the first snapshot.
-func runWithFakeClock(t *testing.T, test func(*testing.T, *harness), edits ...func(*protocol.Genesis)) {
+// runWithFakeClock calls test with a harness of 4 validators whose source has reached the first snapshot. Its index is empty.
+func runWithFakeClock(t *testing.T, test func(*testing.T, *harness)) { runWithIndex(t, 0, test) }
+
+// runWithIndex is runWithFakeClock with the arguments of statesynctest.NewFixture.
+func runWithIndex(t *testing.T, recordsPerSection int, test func(*testing.T, *harness), edits ...func(*protocol.Genesis)) {
 	t.Parallel()
 	// The shared zstd encoder makes a channel at its first use, which must not belong to one synctest bubble.
 	initializeCodecs.Do(func() { executiontest.NewHarness(t) })
 	synctest.Test(t, func(t *testing.T) {
-		h := newHarness(t, edits...)
+		h := newHarness(t, recordsPerSection, edits...)
 		h.ExtendSource(Interval)
 		test(t, h)
 	})
 }
 
-func newHarness(t testing.TB, edits ...func(*protocol.Genesis)) *harness {
-	h := &harness{Fixture: statesynctest.NewFixture(t, 1, edits...), t: t, directory: t.TempDir()}
+func newHarness(t testing.TB, recordsPerSection int, edits ...func(*protocol.Genesis)) *harness {
+	h := &harness{Fixture: statesynctest.NewFixture(t, recordsPerSection, edits...), t: t, directory: t.TempDir()}
 	h.setValidators(h.Source.Fixture)
 	return h
 }

@@ -34,7 +34,7 @@ func (h *harness) setChunkLatency(latency time.Duration) {
 }
 
 func TestDownloadThatTakesAnHourCompletes(t *testing.T) {
-	runWithFakeClock(t, func(t *testing.T, h *harness) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		h.startServers(0, h.servers...)
 		selected, startTime := h.selectSnapshot(KindIndex), time.Now()
 		h.ExtendSource(Interval)
@@ -50,8 +50,23 @@ func TestDownloadThatTakesAnHourCompletes(t *testing.T) {
 	})
 }
 
-func TestRestartedNodeResumesAnOldSnapshotBesideANewerOne(t *testing.T) {
+func TestChunksKeepASnapshotHeldIfNoRenewalArrives(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.startServers(0, h.servers...)
+		h.selectSnapshot(KindState)
+		h.selectSnapshot(KindIndex)
+		s := h.servers[0]
+		for requested := range part(indexPartCount) {
+			time.Sleep(leaseDuration / 2)
+			_, err := s.serveChunk(h.getClientIndex(), requestOffers(t, s, 0, offerRequest{Part: requested})[0].ID.ManifestHash[:])
+			require.NoError(t, err)
+		}
+		require.Len(t, listHeldHeights(t, s, KindState), 1)
+	})
+}
+
+func TestRestartedNodeResumesAnOldSnapshotBesideANewerOne(t *testing.T) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		h.startServers(0, h.servers...)
 		h.interruptDownload(KindIndex, time.Hour)
 		h.ExtendSource(2 * Interval)
@@ -110,7 +125,7 @@ func TestDownloadFailsOnlyOnceTheValidatorsWithdrawTheSnapshot(t *testing.T) {
 }
 
 func TestStateSnapshotHashesAndImportsNoIndex(t *testing.T) {
-	runWithFakeClock(t, func(t *testing.T, h *harness) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		h.startServers(0, h.servers...)
 		require.NoError(t, h.installSnapshot(t.Context(), h.selectSnapshot(KindState)))
 		require.EqualValues(t, Interval, h.client.getExecutedHeight())
@@ -122,7 +137,7 @@ func TestStateSnapshotHashesAndImportsNoIndex(t *testing.T) {
 }
 
 func TestInstalledSnapshotHasTheSameManifest(t *testing.T) {
-	runWithFakeClock(t, func(t *testing.T, h *harness) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		own := h.newServer(len(h.servers), h.Empty)
 		h.startServers(0, append(h.servers, own)...)
 		require.NoError(t, h.installSnapshot(t.Context(), h.selectSnapshot(KindIndex)))

@@ -60,8 +60,10 @@ type Search struct {
 	refusedSince time.Time
 	// fetchFailedSince is the time from which every fetch of the certified manifest has failed, or zero.
 	fetchFailedSince time.Time
-	hasFailed        bool
-	signatureCount   int
+	// encodedManifest is the last one that was fetched. Fetching it at each poll would use up the download quota.
+	encodedManifest []byte
+	hasFailed       bool
+	signatureCount  int
 }
 
 // NewSearch returns a search for a snapshot at or above minHeight: the interrupted one, or else a recent one.
@@ -315,13 +317,14 @@ func (s *Search) isAcceptable(id snapshotID) bool {
 }
 
 // fetchManifest obtains all that an installation needs beside the chunks.
-func (s *Search) fetchManifest(ctx context.Context, id snapshotID) (*Selected, error) {
-	encoding, err := fetchByHash(ctx, s.client.newChunkFetcher(), id.ManifestHash)
-	if err != nil {
-		return nil, err
+func (s *Search) fetchManifest(ctx context.Context, id snapshotID) (_ *Selected, err error) {
+	if hashChunk(s.encodedManifest) != id.ManifestHash {
+		if s.encodedManifest, err = fetchByHash(ctx, s.client.newChunkFetcher(), id.ManifestHash); err != nil {
+			return nil, err
+		}
 	}
 	selected, history := &Selected{search: *s}, s.client.history
-	if selected.manifest, err = peerpoll.DecodeMessage[manifest](encoding); err != nil {
+	if selected.manifest, err = peerpoll.DecodeMessage[manifest](s.encodedManifest); err != nil {
 		return nil, err
 	}
 	if id.Part > 0 && id.Part < statePart {

@@ -21,7 +21,7 @@ var firstBuilders = []int{0, 8, 9, 10, 11, 12, 13, 14}
 func TestLongBuildNeitherFailsNorAddsBuilders(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, h *harness) {
 		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
-		h.startServers(3*leaseDuration/2, h.servers...)
+		h.startServers(leaseDuration+time.Minute, h.servers...)
 		search := h.client.NewSearch(KindState, 0)
 		_, err := search.Advance(t.Context())
 		require.ErrorIs(t, err, errkind.ErrUnavailable)

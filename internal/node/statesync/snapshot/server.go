@@ -352,7 +352,7 @@ func (s *Server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte,
 	return chunk, err
 }
 
-// reserveChunk charges the chunk or manifest with hash to the quota of validator from.
+// reserveChunk charges the chunk or manifest with hash to the quota of validator from, and renews its leases.
 func (s *Server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (readChunk func() ([]byte, error), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -363,6 +363,10 @@ func (s *Server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 			continue
 		}
 		held.servedCounts[from]++
+		// On a slow link, the requests for chunks can occupy all slots, for which a renewal waits in vain.
+		for kind := range kindCount {
+			s.leases[from][kind].expiryTime = time.Now().Add(leaseDuration)
+		}
 		if isManifest {
 			return func() ([]byte, error) { return encodedManifest, nil }, nil
 		}

@@ -42,7 +42,7 @@ func TestOnePeerKeepsOnlyOneSnapshotOfEachKind(t *testing.T) {
 }
 
 func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
-	runWithFakeClock(t, func(t *testing.T, h *harness) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		const greedy, honest = 1, 2
 		s := h.servers[0]
 		h.ExtendSource(openBurst * Interval)
@@ -75,7 +75,7 @@ func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
 }
 
 func TestNoSnapshotIsHeldOnAnAlmostFullDisk(t *testing.T) {
-	runWithFakeClock(t, func(t *testing.T, h *harness) {
+	runWithIndex(t, 1, func(t *testing.T, h *harness) {
 		s, freeBytes := h.servers[0], uint64(minFreeBytes)
 		s.getDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: freeBytes}, nil }
 		h.ExtendSource(Interval)
@@ -160,7 +160,7 @@ func FuzzDecodeOutputRecords(f *testing.F) {
 
 // FuzzMessageCost passes one input to both services, and to the decoder of the replies that no hash protects.
 func FuzzMessageCost(f *testing.F) {
-	h := newHarness(f)
+	h := newHarness(f, 0)
 	h.ExtendSource(3)
 	s := h.servers[0]
 	s.config.Logger = slog.New(slog.DiscardHandler)

@@ -113,7 +113,7 @@ func (f Tracker) FetchHighestCertificate(ctx context.Context, heights gaps.Range
 // ListUnprovableBlocks returns none.
 func (Tracker) ListUnprovableBlocks() gaps.Set { return nil }
 
-// NewFixture gives each section of the current index recordsPerSection records.
+// NewFixture gives each section of the current index recordsPerSection records, and the first one ExtraRecordCount more unless that is 0.
 func NewFixture(t testing.TB, recordsPerSection int, edits ...func(*protocol.Genesis)) *Fixture {
 	f := &Fixture{t: t, Source: executiontest.NewHarness(t, edits...), Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}
 	f.Pin = f.Source.External.MineBlock(f.Source.External.Genesis)
@@ -121,7 +121,7 @@ func NewFixture(t testing.TB, recordsPerSection int, edits ...func(*protocol.Gen
 	require.NoError(t, f.Current.Observer.ImportIndex(f.Pin.Ref.Hash, func(importer *outputindex.Importer) error {
 		require.NoError(t, concurrency.RunParallel(t.Context(), outputindex.RangeCount, 8, func(_ context.Context, section int) error {
 			count := recordsPerSection
-			if section == 0 {
+			if section == 0 && count > 0 {
 				count += ExtraRecordCount
 			}
 			return importer.WriteRange(byte(section), generateRecords(byte(section), count))
