@@ -165,6 +165,7 @@ func TestBlockOfAnotherHistoryBelowASnapshotStopsTheNode(t *testing.T) {
 	_, err := h.joiner.config.Chain.Execute(t.Context(), payload)
 	require.NoError(t, err)
 	h.ExtendSource(2 * snapshot.Interval)
+	h.joiner.config.Route, h.joiner.selector.route = RouteSnapshot, RouteSnapshot // A replay would fail at the next payload.
 	h.startSyncers(h.servers...)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
