@@ -29,6 +29,24 @@ The index of all scripts won. A registered script has no earlier outputs unless 
 The 30% excludes the second base that exists during a merge into the base, about every 640 full blocks at the mission's size. With it the peak is about 55%, by arithmetic.
 The run was too short to include such a merge.
 
+## The main job
+
+Two validators, the generator and the simulator shared the 3 cores: 600 transactions a second of the mission mix for 30 s, 2 million outputs, and a full block every 2 s.
+"Without" is the same commit with the index never started. The runs alternated, and each pair had one seed. In milliseconds:
+
+| | Without | With |
+|---|---|---|
+| p50 | 87, 87, 83 | 88, 85, 87 |
+| p99 | 147, 146, 138 | 154, 144, 155 |
+| Pin delay p99 | 190, 198, 202 | 228, 224, 217 |
+
+So "no change" is **not shown**: the p99 was 7 ms higher on average, and the pin delay 26 ms. Here both validators do that work at once, on cores that they share; a validator with 4 cores of its own was not measured.
+Resident memory differed by at most 13 MiB. Catch-up times were not compared.
+
+An earlier series had a p99 of **1,287**, 160 and 152 with the index, against 170, 152 and 162. I did not find the cause of the first run, which followed the preparation of the dataset while the machine
+was at its busiest. That series' baseline was also wrong: its nodes had a stale index, so the monitor's probes made them derive versions. They used up to 470 MiB more for those, which showed that RPC clients could
+fill the cache of versions with large ones. Derived versions now have a cache of 4, and are computed one at a time.
+
 ## Structure
 
 Only the last row was built. The others were rejected on paper.
@@ -50,7 +68,7 @@ of one script's outputs does not depend on the key.
 
 ## Prices
 
-`BenchmarkWorstCase` has the 17 layers that a view can have at most, with a million outputs of one script and their spends interleaved over all of them. One to four runs each:
+`BenchmarkWorstCase` has the 17 layers that a view can have at most (16 in execution), with a million outputs of one script and their spends interleaved over all of them. One to four runs each:
 
 | Query | Slowest case | Work | At 10 ns a unit |
 |---|---|---|---|
@@ -64,6 +82,11 @@ A gap of more than a million spent outputs costs a few more steps of the search,
 
 I expected a bisection of the widest layer to beat halving one step for all layers, and a comparison by words to beat `bytes.Compare`. In two alternating runs, 100 outputs took
 34 to 38 ms with the bisection and either comparison, against 26 to 28 ms. Both were dropped.
+
+## Tests
+
+Six planted bugs each failed the package's tests within a second: ignoring outputs that a repeated txid replaces, in a block and in the build; a search that passes one unspent output;
+no checksums; an off-by-one in confirmations; and a merged layer with the wrong block.
 
 ## Not done
 

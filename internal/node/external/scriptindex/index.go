@@ -1,5 +1,5 @@
 // Package scriptindex answers queries by script, and names spenders. It derives all its data from the output index and
-// the stored bodies, in the background, so it delays neither the pin nor a block without such queries, and no peer supplies it.
+// the stored bodies, in the background, so neither the pin nor a block without such queries waits for it, and no peer supplies it.
 //
 //	     files                          memory
 //	[ all outputs at A ][ A to B ][ B to C ][ C to pin ]
