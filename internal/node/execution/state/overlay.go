@@ -83,7 +83,11 @@ func (o *Overlay) Reset() {
 
 // hasKeyAt reports whether an entry exists at index, and has the given key.
 func (o *Overlay) hasKeyAt(index int, kind wordKind, address *common.Address, slot *common.Hash) bool {
-	return index < len(o.words.entries) && o.words.entries[index].key.hasFields(kind, address, slot)
+	if index >= len(o.words.entries) {
+		return false
+	}
+	key := &o.words.entries[index].key
+	return key.getKind() == kind && *key.getSlot() == *slot && *key.getAddress() == *address
 }
 
 // loadWord returns a word, after reading it on first access, and sets lastIndex to its entry. The

@@ -89,20 +89,6 @@ func (k *wordKey) updateHash() {
 	k.hash = uint32(maphash.Bytes(hashSeed, k.encoding[1:lastIndex])) + uint32(k.encoding[lastIndex]) + uint32(k.getKind())
 }
 
-// equals is several times faster than ==, which calls the runtime for arrays of over 16 bytes.
-func (k *wordKey) equals(other *wordKey) bool {
-	return k.hasFields(other.getKind(), other.getAddress(), other.getSlot())
-}
-
-func (k *wordKey) hasFields(kind wordKind, address *common.Address, slot *common.Hash) bool {
-	own := k.getAddress()
-	return areWordsEqual(k.getSlot(), slot) && k.getKind() == kind && [16]byte(own[:]) == [16]byte(address[:]) && [4]byte(own[16:]) == [4]byte(address[16:])
-}
-
-func areWordsEqual(first, second *common.Hash) bool {
-	return [16]byte(first[16:]) == [16]byte(second[16:]) && [16]byte(first[:]) == [16]byte(second[:])
-}
-
 func (k *wordKey) getKind() wordKind { return wordKind(k.encoding[0]) }
 
 func (k *wordKey) getAddress() *common.Address { return (*common.Address)(k.encoding[1:]) }

@@ -37,7 +37,7 @@ func (t *table[V]) getFirstLink(hash uint32) uint32 {
 func (t *table[V]) findIndex(key *wordKey) int {
 	for link := t.getFirstLink(key.hash); link != 0; {
 		candidate := &t.entries[link-1]
-		if candidate.key.hash == key.hash && candidate.key.equals(key) {
+		if candidate.key.hash == key.hash && candidate.key.encoding == key.encoding {
 			return int(link - 1)
 		}
 		link = candidate.next
@@ -47,7 +47,7 @@ func (t *table[V]) findIndex(key *wordKey) int {
 
 // findSuccessor is findIndex for a key that was probably inserted right after the entry at previousIndex, which may be -1.
 func (t *table[V]) findSuccessor(key *wordKey, previousIndex int) int {
-	if index := previousIndex + 1; index > 0 && index < len(t.entries) && t.entries[index].key.equals(key) {
+	if index := previousIndex + 1; index > 0 && index < len(t.entries) && t.entries[index].key.encoding == key.encoding {
 		return index
 	}
 	return t.findIndex(key)

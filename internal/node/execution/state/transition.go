@@ -31,7 +31,7 @@ func (o *Overlay) ExtractEffects(effects *Effects) {
 		accessed := &o.words.entries[index]
 		switch kind, word := accessed.key.getKind(), &accessed.value; {
 		case !kind.isPersistent():
-		case !areWordsEqual(&word.current, &word.original):
+		case word.current != word.original:
 			effects.writes = append(effects.writes, *accessed)
 			if hasCode(accessed) {
 				effects.codes = append(effects.codes, o.codeByHash[word.current])
