@@ -39,7 +39,7 @@ Random simple opcodes that are never translated take the longest for a unit of w
 | 136 bytes of `KECCAK256`, beyond its gas | 17 | 10 |
 | `SHL`, `SHR` | 3 | 2.2 |
 
-A mission transaction now has about 19,400 units. The total and serial rates are unchanged. The byte rate rose from 24,576 to 32,768, for the hints and the further transactions.
+A mission transaction now has about 19,550 units, so the budget admits 16,300 a second. The serial rate limits the light mix to 19,800, and the plain mix to 12,400. The total and serial rates are unchanged. The byte rate rose from 24,576 to 32,768, for the hints and the further transactions.
 
 ## Failed attempts
 
