@@ -119,7 +119,7 @@ func TestSyncingNodeAnswersOnlyAboutItself(t *testing.T) {
 		GenesisHash: node.Network.GenesisHash, ChainID: 1337, ValidatorIndex: 1, ValidatorCount: 4, Quorum: 3, RulesVersion: protocol.CurrentRulesVersion, MaxRulesVersion: protocol.GetMaxRulesVersion(),
 		Syncing: true, SyncingReason: "not available yet: cut off",
 		CertifiedHeight: 2, CertifiedHash: block.Hash(), ExecutedHeight: 2, OrderedHeight: 3,
-		Pin: pin, ObserverTip: pin.ExternalBlock, ObserverHeaderHeight: 9, ExternalPeerCount: 3, ClockMs: 1234,
+		Pin: pin, ObserverTip: pin.ExternalBlock, ObserverHeaderHeight: 9, ExternalPeerCount: 3, ScriptIndexHeight: new(uint32(0)), ClockMs: 1234,
 		AnchorPublisher: pinapi.PublisherStatus{Balance: 77}, Sync: pinapi.SyncStatus{Stage: pinapi.StageWaiting},
 	}, mustSucceed(node.client.GetStatus(ctx))(t))
 	require.Equal(t, &ethereum.SyncProgress{CurrentBlock: 2, HighestBlock: 3}, mustSucceed(node.client.SyncProgress(ctx))(t))
