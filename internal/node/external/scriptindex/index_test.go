@@ -196,12 +196,12 @@ func TestListSkipsSpentOutputs(t *testing.T) {
 	payment := bitcointest.NewTransaction([]wire.OutPoint{{}}, slices.Repeat([]*wire.TxOut{wire.NewTxOut(7, testScripts[0])}, outputCount)...)
 	tip := h.chain.MineBlock(h.chain.Genesis, payment)
 	h.requireExecutionAnswers(tip)
-	keptVouts := []int{0, 1, 17, 18, 40, 700, 701, 4999}
+	txid, keptVouts := payment.TxHash(), []int{0, 1, 17, 18, 40, 700, 701, 4999}
 	for remainder := range 3 {
 		var inputs []wire.OutPoint
 		for vout := remainder; vout < outputCount; vout += 3 {
 			if !slices.Contains(keptVouts, vout) {
-				inputs = append(inputs, bitcointest.GetOutpoint(payment, vout))
+				inputs = append(inputs, wire.OutPoint{Hash: txid, Index: uint32(vout)})
 			}
 		}
 		tip = h.chain.MineBlock(tip, bitcointest.NewTransaction(inputs, wire.NewTxOut(1, testScripts[1])))
