@@ -1,8 +1,11 @@
 package mempool
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -82,7 +85,7 @@ func SplitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byt
 		}
 		items = append(items, item)
 	}
-	if len(hints) > 0 && (kind != KindForwarded || len(hints) != len(items)*senderhint.Size) {
+	if len(hints) > 0 && (kind > KindRelayed || len(hints) != len(items)*senderhint.Size) {
 		return 0, nil, nil, errkind.Invalidf("message of kind %d with %d items has %d bytes of hints", kind, len(items), len(hints))
 	}
 	return kind, items, hints, nil
@@ -91,8 +94,34 @@ func SplitMessage(message []byte) (kind MessageKind, items [][]byte, hints []byt
 // SendItems sends items to each of recipients, in as many messages as they need.
 func (e *Environment) SendItems(kind MessageKind, items [][]byte, recipients ...quorum.ValidatorIndex) {
 	for _, message := range EncodeMessages(kind, items) {
-		for _, to := range recipients {
-			e.Send(kind.GetChannel(), to, message)
+		e.sendMessage(message, recipients)
+	}
+}
+
+// SendTransactions is SendItems that adds the sender hints to each message whose transactions all have one. It returns
+// the bytes for one recipient.
+func (e *Environment) SendTransactions(kind MessageKind, transactions []*execution.Transaction, recipients ...quorum.ValidatorIndex) (byteCount int) {
+	items := make([][]byte, len(transactions))
+	for index, transaction := range transactions {
+		items[index] = transaction.Raw
+	}
+	for _, message := range EncodeMessages(kind, items) {
+		_, encoded, _ := DecodeMessage(message) // It was just encoded.
+		var hinted []*execution.Transaction
+		hinted, transactions = transactions[:len(encoded)], transactions[len(encoded):]
+		if !slices.ContainsFunc(hinted, func(transaction *execution.Transaction) bool { return transaction.GetHint() == nil }) {
+			for _, transaction := range hinted {
+				message = append(message, transaction.GetHint()[:]...)
+			}
 		}
+		byteCount += len(message)
+		e.sendMessage(message, recipients)
+	}
+	return byteCount
+}
+
+func (e *Environment) sendMessage(message []byte, recipients []quorum.ValidatorIndex) {
+	for _, to := range recipients {
+		e.Send(MessageKind(message[0]).GetChannel(), to, message)
 	}
 }

@@ -141,6 +141,34 @@ func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {
 	require.Len(t, node.selectTransactions(node.GetHeadPayload()), 4*batchLength)
 }
 
+func TestWitnessUsesAndRelaysTheHintsOfALateBatch(t *testing.T) {
+	const batchLength = 50
+	node := newTestNode(t)
+	node.leaders = []quorum.ValidatorIndex{1}
+	for nonce := range uint64(batchLength) {
+		node.submitTransaction(node.signTransfer(0, nonce))
+	}
+	findHinted := func(kind mempool.MessageKind) []byte {
+		for range 20 {
+			for _, message := range node.sent {
+				if sentKind, _, hints, _ := mempool.SplitMessage(message.encoding); sentKind == kind && len(hints) == batchLength*senderhint.Size {
+					return message.encoding
+				}
+			}
+			node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil).Seal())
+			node.advanceTime(blockInterval)
+		}
+		require.FailNow(t, "no message with hints", "kind %d", kind)
+		return nil
+	}
+	late := findHinted(mempool.KindLate)
+	node.resetPath()
+	node.leaders, node.sent = []quorum.ValidatorIndex{1}, nil
+	require.NoError(t, node.path.ReceiveMessage(2, late))
+	require.Equal(t, batchLength*senderhint.Size, node.hintBytes)
+	findHinted(mempool.KindRelayed)
+}
+
 func TestInvalidTransactionDropsOnlyTheQueueOfItsPeer(t *testing.T) {
 	node := newModelNode(t, 0)
 	honest := node.newTransactions(300, newSender, 1, lightCost)

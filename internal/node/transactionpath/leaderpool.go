@@ -94,7 +94,7 @@ func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) 
 	case kind == mempool.KindCredit:
 		return p.sender.ReceiveCredit(from, items)
 	default:
-		return p.monitor.ReceiveMessage(from, kind, items)
+		return p.monitor.ReceiveMessage(from, kind, items, hints)
 	}
 }
 

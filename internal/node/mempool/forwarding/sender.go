@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -194,16 +195,12 @@ func (s *Sender) sendBatch(now time.Time) {
 
 // sendEntries omits those that need no forwarding any more.
 func (s *Sender) sendEntries(batch []*mempool.Entry) (byteCount int) {
-	messages := encodeBatch(s.pool.MarkForwarded(batch))
-	for _, message := range messages {
-		byteCount += len(message)
-		for _, to := range s.recipients {
-			if to != s.config.Self {
-				s.environment.Send(mempool.KindForwarded.GetChannel(), to, message)
-			}
-		}
+	var transactions []*execution.Transaction
+	for _, e := range s.pool.MarkForwarded(batch) {
+		transactions = append(transactions, e.Transaction)
 	}
-	return byteCount
+	peers := slices.DeleteFunc(slices.Clone(s.recipients), func(to quorum.ValidatorIndex) bool { return to == s.config.Self })
+	return s.environment.SendTransactions(mempool.KindForwarded, transactions, peers...)
 }
 
 // selectUpstreamBatch returns the start of the queue. If the rest must wait, it first sorts the queue, so that a high tip overtakes a burst.
@@ -214,25 +211,4 @@ func (s *Sender) selectUpstreamBatch() []*mempool.Entry {
 	isQueued := indexEntries(s.queue)
 	s.queue = slices.DeleteFunc(s.pool.ListUnordered(0), func(e *mempool.Entry) bool { return !isQueued[e] })
 	return limitBytes(s.queue, mempool.MaxMessageBytes)
-}
-
-// encodeBatch adds the sender hints to each message whose transactions all have one.
-func encodeBatch(entries []*mempool.Entry) [][]byte {
-	items := make([][]byte, len(entries))
-	for index, e := range entries {
-		items[index] = e.Raw
-	}
-	messages := mempool.EncodeMessages(mempool.KindForwarded, items)
-	for index, message := range messages {
-		_, encoded, _ := mempool.DecodeMessage(message) // It was just encoded.
-		var hinted []*mempool.Entry
-		hinted, entries = entries[:len(encoded)], entries[len(encoded):]
-		if slices.ContainsFunc(hinted, func(e *mempool.Entry) bool { return e.GetHint() == nil }) {
-			continue
-		}
-		for _, e := range hinted {
-			messages[index] = append(messages[index], e.GetHint()[:]...)
-		}
-	}
-	return messages
 }

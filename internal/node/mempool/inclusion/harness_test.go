@@ -152,7 +152,7 @@ func (h *harness) declareLate(specs ...mempooltest.Transaction) (items [][]byte)
 		spec.Tip = cmp.Or(spec.Tip, ordinaryTip)
 		items = append(items, h.ledger.NewTransaction(spec))
 	}
-	require.NoError(h.t, h.ReceiveMessage(origin, mempool.KindLate, items))
+	require.NoError(h.t, h.ReceiveMessage(origin, mempool.KindLate, items, nil))
 	h.runTick()
 	return items
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -71,7 +72,7 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 		m.late.sentAt = now
 		m.lateCount.Add(uint64(len(items)))
 		count := witnessCount - int(m.pool.GetLoad()*witnessCount)
-		m.environment.SendItems(mempool.KindLate, items, m.drawWitnesses(now, max(count, minWitnessCount))...)
+		m.environment.SendTransactions(mempool.KindLate, items, m.drawWitnesses(now, max(count, minWitnessCount))...)
 	}
 }
 
@@ -90,7 +91,7 @@ func (m *Monitor) listWaiting(minAge time.Duration) []mempool.Waiting {
 
 // selectLateItems makes this validator a witness of the returned submissions. Once one is late, the others do not wait to become late,
 // unless the last block excuses them. A witness cannot judge a transaction without its predecessors, so all of a sender's go together.
-func (m *Monitor) selectLateItems(now time.Time) (items [][]byte) {
+func (m *Monitor) selectLateItems(now time.Time) (items []*execution.Transaction) {
 	waiting, isDue, declaredAt := m.listWaiting(0), make(map[common.Address]bool), make(map[common.Hash]time.Time)
 	for _, submission := range waiting {
 		var last counters
@@ -103,7 +104,7 @@ func (m *Monitor) selectLateItems(now time.Time) (items [][]byte) {
 	for _, submission := range waiting {
 		declaredAt[submission.Hash()] = m.late.declaredAt[submission.Hash()]
 		if isDue[submission.Sender] {
-			items, declaredAt[submission.Hash()] = append(items, submission.Raw), now
+			items, declaredAt[submission.Hash()] = append(items, submission.Transaction), now
 			m.witnessed.addTransaction(submission.Transaction, m.origins[m.config.Self].budget, now)
 		}
 	}

@@ -123,12 +123,12 @@ func (m *Monitor) computeExecutionExcess() time.Duration {
 // CountLateTransactions returns how often this node has sent a transaction to witnesses.
 func (m *Monitor) CountLateTransactions() uint64 { return m.lateCount.Load() }
 
-// ReceiveMessage takes the items of a validator's message. It blocks for sender recovery.
+// ReceiveMessage takes the result of mempool.SplitMessage for a validator's message. It blocks for sender recovery.
 // An error wraps errkind.ErrInvalid only if no honest validator sends the message.
-func (m *Monitor) ReceiveMessage(from quorum.ValidatorIndex, kind mempool.MessageKind, items [][]byte) error {
+func (m *Monitor) ReceiveMessage(from quorum.ValidatorIndex, kind mempool.MessageKind, items [][]byte, hints []byte) error {
 	switch kind {
 	case mempool.KindLate:
-		return m.receiveLateBatch(from, items)
+		return m.receiveLateBatch(from, items, hints)
 	case mempool.KindWaitReport:
 		return m.receiveReport(from, items)
 	default:

@@ -45,7 +45,7 @@ func TestBacklogIsRelayedInBatchesThatServeEveryEntryNode(t *testing.T) {
 	items := h.declareLate(backlog...)
 	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, items[:30]}}, h.sent, "the share of the 550 ms of this term")
 	lowTip := h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Tip: 1})
-	require.NoError(t, h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{lowTip}))
+	require.NoError(t, h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{lowTip}, nil))
 
 	h.leader, h.now = 3, h.now.Add(time.Second)
 	h.runTick()
@@ -218,7 +218,7 @@ func TestWaitIsAdoptedOnlyFromMoreThanTheFaultyValidators(t *testing.T) {
 	h := newHarness(t)
 	sendReport := func(from int, leader uint16) {
 		report := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, leader), uint64(time.Hour))
-		require.NoError(t, h.ReceiveMessage(quorum.ValidatorIndex(from), mempool.KindWaitReport, [][]byte{report}))
+		require.NoError(t, h.ReceiveMessage(quorum.ValidatorIndex(from), mempool.KindWaitReport, [][]byte{report}, nil))
 		h.runTick()
 	}
 	set := h.config.Network.ValidatorSet
@@ -229,14 +229,14 @@ func TestWaitIsAdoptedOnlyFromMoreThanTheFaultyValidators(t *testing.T) {
 		sendReport(2+index, 0)
 	}
 	require.Equal(t, time.Hour, h.GetWait())
-	require.ErrorIs(t, h.ReceiveMessage(origin, mempool.KindWaitReport, [][]byte{{1}}), errkind.ErrInvalid)
+	require.ErrorIs(t, h.ReceiveMessage(origin, mempool.KindWaitReport, [][]byte{{1}}, nil), errkind.ErrInvalid)
 }
 
 func TestUnpaidTransactionsExhaustOnlyTheBudgetOfTheirOrigin(t *testing.T) {
 	h := newHarness(t)
 	limit := computeLateLimit(validatorCount)
 	for range 2 * limit {
-		_ = h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Nonce: 1})})
+		_ = h.ReceiveMessage(origin+1, mempool.KindLate, [][]byte{h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Nonce: 1})}, nil)
 	}
 	require.Equal(t, maxLateMessageRate, h.recoveryCount)
 	h.now = h.now.Add(time.Second)
@@ -244,7 +244,7 @@ func TestUnpaidTransactionsExhaustOnlyTheBudgetOfTheirOrigin(t *testing.T) {
 	for range 2 * limit {
 		items = append(items, h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Nonce: 1}))
 	}
-	require.ErrorIs(t, h.ReceiveMessage(origin+1, mempool.KindLate, items), errLateRateExceeded)
+	require.ErrorIs(t, h.ReceiveMessage(origin+1, mempool.KindLate, items, nil), errLateRateExceeded)
 	require.Less(t, h.recoveryCount, limit*11/10)
 	h.declareLate(spec{})
 	h.addEmptyBlocks(10)

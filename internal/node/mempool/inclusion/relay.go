@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -33,13 +34,13 @@ func (m *Monitor) relayTransactions(now time.Time) {
 	batch, m.witnessed.hasAdditions = m.selectRelayBatch(m.listDueRelays(now), now)
 	// The leader validates in this order. A sender's tips never rise, so its nonces stay in order.
 	slices.SortStableFunc(batch, func(a, b *witnessedTransaction) int { return cmp.Compare(b.tip, a.tip) })
-	items := make([][]byte, len(batch))
+	transactions := make([]*execution.Transaction, len(batch))
 	for index, t := range batch {
-		items[index], t.firstHeight = t.Raw, cmp.Or(t.firstHeight, firstHeight)
+		transactions[index], t.firstHeight = t.Transaction, cmp.Or(t.firstHeight, firstHeight)
 		t.relayedAt, m.relayedAt = now, now
 	}
 	if m.leaders[0] != m.config.Self {
-		m.environment.SendItems(mempool.KindRelayed, items, m.leaders[0])
+		m.environment.SendTransactions(mempool.KindRelayed, transactions, m.leaders[0])
 	}
 }
 

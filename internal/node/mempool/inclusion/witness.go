@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -47,12 +48,19 @@ func computeLateLimit(validatorCount int) int {
 	return min(max(maxLateWeight/validatorCount, mempool.MaxBatchWeight), maxOriginWeight)
 }
 
-func (m *Monitor) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) error {
-	items, budget, err := m.selectUnknownItems(from, items)
-	if len(items) == 0 {
+func (m *Monitor) receiveLateBatch(from quorum.ValidatorIndex, batch [][]byte, batchHints []byte) error {
+	unknown, budget, err := m.selectUnknownItems(from, batch)
+	if len(unknown) == 0 {
 		return err
 	}
-	transactions := m.environment.DecodeReceived(items, nil)
+	var items [][]byte
+	var hints []byte
+	for _, index := range unknown {
+		if items = append(items, batch[index]); len(batchHints) > 0 {
+			hints = append(hints, batchHints[index*senderhint.Size:][:senderhint.Size]...)
+		}
+	}
+	transactions := m.environment.DecodeReceived(items, hints)
 	for index, transaction := range transactions {
 		if transaction == nil {
 			return errkind.Invalidf("a late transaction of %d bytes has an invalid encoding or signature", len(items[index]))
@@ -70,8 +78,8 @@ func (m *Monitor) receiveLateBatch(from quorum.ValidatorIndex, items [][]byte) e
 	return err
 }
 
-// selectUnknownItems renews the witnessed items, and returns the others as far as budget covers them, so that the rest costs no sender recovery.
-func (m *Monitor) selectUnknownItems(from quorum.ValidatorIndex, items [][]byte) (unknown [][]byte, budget *rate.Limiter, err error) {
+// selectUnknownItems renews the witnessed items, and returns the indexes of the others as far as budget covers them, so that the rest costs no sender recovery.
+func (m *Monitor) selectUnknownItems(from quorum.ValidatorIndex, items [][]byte) (unknown []int, budget *rate.Limiter, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if !m.isValidator(from) || !m.isValidator(m.config.Self) {
@@ -82,14 +90,14 @@ func (m *Monitor) selectUnknownItems(from quorum.ValidatorIndex, items [][]byte)
 		return nil, nil, errLateRateExceeded
 	}
 	remainingWeight := int(origin.budget.TokensAt(now))
-	for _, raw := range items {
+	for index, raw := range items {
 		if m.witnessed.renewTransaction(raw, now) {
 			continue
 		}
 		if remainingWeight -= mempool.ComputeWeight(raw); remainingWeight < 0 {
 			return unknown, origin.budget, errLateRateExceeded
 		}
-		unknown = append(unknown, raw)
+		unknown = append(unknown, index)
 	}
 	return unknown, origin.budget, nil
 }
