@@ -41,7 +41,8 @@ The third row has a threshold, because witnesses tolerate three blocks with room
 
 ## Checks that changed
 
-- The bounds of 4 s (property 2) and 1.5 s (property 5) assumed the default window on machines at the rates. They now include the window's execution time, and are unchanged for those defaults.
+- The bounds of 4 s (property 2) and 1.5 s (property 5) assumed the default block interval. They now scale with the interval and the window, and are unchanged for the defaults.
+  We also scaled them by the machines' speed at first, and the counts of seeds above come from that version. A model review rejected it, because it hid the waits behind a costly leader on slow cores.
 - A light sender's wait does not count if the light senders got 40% of the capacity meanwhile. They then waited behind their own burst, and not behind the heavy senders.
 - The observer took a term's leader from the first report. If a liar's last block renews the seed, that report names another validator, and a liar's term counted as an honest one.
 

@@ -33,7 +33,7 @@ const (
 const (
 	// checkStep is the distance between the starts of the intervals that a check examines.
 	checkStep = 500 * time.Millisecond
-	// A wait in one term needs an excuse after waitMargin and the execution of two windows. excusingShare of the capacity in that time is one.
+	// A wait in one term needs an excuse after waitMargin and two windows. excusingShare of the capacity in that time is one.
 	waitMargin    = 2800 * time.Millisecond
 	excusingShare = 1.0 / 3
 	// Blocks have room unless paid work used fullShare of the capacity in one second of the last roomMemory.
@@ -45,7 +45,7 @@ const (
 	overloadShare, peakShare      = 1.2, 0.9
 	overloadOnset, overloadPeriod = 2 * time.Second, 3 * time.Second
 	// If all but the heavySenderCount heaviest senders offer at most lightShare of the capacity, 99% of their transactions execute
-	// within lightWaitIntervals and the execution of a window, or those senders get lightShare in that time.
+	// within lightWaitIntervals and a window, or those senders get lightShare in that time.
 	heavySenderCount   = 16
 	lightShare         = 0.4
 	lightWaitIntervals = 9
@@ -125,11 +125,6 @@ func (c *checker) computeShare(work time.Duration, during interval) float64 {
 	return work.Seconds() / (during.end - during.start).Seconds() / c.Capacity
 }
 
-// computeWindowTime returns the time in which the machines execute a window.
-func (c *checker) computeWindowTime() time.Duration {
-	return time.Duration(float64(c.Window) / c.Capacity)
-}
-
 func (c *checker) checkAnswers() error {
 	if len(c.repeated) > 0 {
 		return fmt.Errorf("transaction %s executed twice", c.repeated[0])
@@ -184,7 +179,7 @@ func (c *checker) listWaits(maxWait time.Duration) (waits []wait) {
 }
 
 func (c *checker) checkWaits() error {
-	maxWait := waitMargin + 2*c.computeWindowTime()
+	maxWait := waitMargin + 2*c.Window
 	waits := c.listWaits(maxWait)
 	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(b.minTip, a.minTip) })
 	for _, term := range c.Terms {
@@ -278,7 +273,7 @@ func (c *checker) checkLightSenders(during interval) error {
 	if c.computeShare(sumWork(light), during) > lightShare {
 		return nil
 	}
-	maxLightWait := lightWaitIntervals*c.BlockInterval + c.computeWindowTime()
+	maxLightWait := lightWaitIntervals*c.BlockInterval + c.Window
 	isLight := func(paid PaidTransaction) bool { return !slices.Contains(heavy, paid.Sender) }
 	lateCount := sumWeights(slices.DeleteFunc(slices.Clone(light), func(s *Submission) bool {
 		allowed := interval{s.SubmittedAt, s.SubmittedAt + maxLightWait}
