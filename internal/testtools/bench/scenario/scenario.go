@@ -79,9 +79,11 @@ type Dataset struct {
 	WatchlistCount int `toml:"watchlists"`
 	// AbsenceBlockCount full blocks end the history. A validator can rejoin with its disk from before them.
 	AbsenceBlockCount int `toml:"absence_blocks"`
-	// BlockInterval and Window are limits of the genesis. Zero selects the default.
-	BlockInterval Duration `toml:"block_interval"`
-	Window        Duration `toml:"window"`
+	// The remaining fields are limits of the genesis. Zero selects the default.
+	BlockInterval  Duration `toml:"block_interval"`
+	Window         Duration `toml:"window"`
+	TotalWorkRate  uint64   `toml:"total_work_per_ms"`
+	SerialWorkRate uint64   `toml:"serial_work_per_ms"`
 }
 
 // External holds the simulator's settings at the start.
