@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"text/tabwriter"
 
@@ -10,7 +11,11 @@ import (
 
 // newTable returns a writer that aligns tab-separated columns on the output of command.
 func newTable(command *cobra.Command) *tabwriter.Writer {
-	return tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	return newTableWriter(command.OutOrStdout())
+}
+
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 }
 
 func requireFlags(command *cobra.Command, names ...string) {

@@ -51,6 +51,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	flags.StringVar(&session.accountName, "account", "", "devnet account that signs (default: 0, or operator for operator commands)")
 	flags.StringVar(&session.keyPath, "key-file", "", "file with the hex private key that signs")
 	flags.DurationVar(&session.timeout, "timeout", time.Minute, "timeout of the whole command; commands that wait, or read the whole loan book, have none unless it is given")
+	flags.BoolVar(&session.isJSON, "json", false, "print the result as one JSON object")
 	command.MarkFlagsMutuallyExclusive("account", "key-file")
 	command.MarkFlagsMutuallyExclusive("contract", "deployment")
 
@@ -58,6 +59,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 		command.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, verb := range verbs {
 			verb.GroupID = title
+			session.addOutputFormats(verb)
 			verb.PreRun = func(*cobra.Command, []string) { session.defaultAccountName = defaultAccountName }
 		}
 		command.AddCommand(verbs...)
@@ -69,7 +71,7 @@ AMOUNT is in whole tokens, such as 1250.75. OUTPUT is TXID:VOUT.`,
 	addGroup("Services:", layout.OperatorAccount, []*cobra.Command{session.newPriceFeedVerb(), session.newLiquidatorVerb()})
 	addGroup("Operator commands:", layout.OperatorAccount, slices.Concat(
 		[]*cobra.Command{session.newDeployVerb()}, session.addSafeFlag(slices.Concat(session.newOperatorVerbs(), session.newVaultVerbs(), session.newGasGrantVerbs(), session.newRotationVerbs())),
-		[]*cobra.Command{newCreateKeyCommand(), newSignPSBTCommand()}))
+		[]*cobra.Command{session.newCreateKeyVerb(), session.newSignPSBTVerb()}))
 	return command
 }
 
@@ -126,7 +128,6 @@ func (s *lendSession) newConnectedVerb(usage, summary string, action lendAction)
 			if s.timeout <= 0 {
 				return fmt.Errorf("--timeout is %s, expected a positive duration", s.timeout)
 			}
-			s.command = command
 			ctx := command.Context()
 			if _, isLongRunning := command.Annotations[longRunningAnnotation]; command.Flags().Changed("timeout") || (!isLongRunning && !s.isWaiting()) {
 				var cancel context.CancelFunc

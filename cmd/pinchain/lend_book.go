@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 
@@ -71,16 +70,14 @@ func (s *lendSession) printPositions(ctx context.Context, isListed func(lend.Pos
 		return err
 	}
 	slices.SortStableFunc(listed, func(a, b lend.Position) int { return b.Debt.Cmp(a.Debt) })
-	table := newTable(s.command)
-	fmt.Fprintln(table, "ACCOUNT\tCOLLATERAL\tDEBT\tDEBT LIMIT\tBAD DEBT\tLIQUIDATABLE")
+	var rows [][]any
 	for _, p := range listed {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\n", p.Account, lend.FormatValue(p.Collateral),
-			lend.FormatAmount(p.Debt), lend.FormatAmount(p.DebtLimit), lend.FormatAmount(p.BadDebt), p.Liquidatable)
+		rows = append(rows, []any{p.Account, lend.FormatValue(p.Collateral), lend.FormatAmount(p.Debt), lend.FormatAmount(p.DebtLimit), lend.FormatAmount(p.BadDebt), p.Liquidatable})
 	}
-	if err := table.Flush(); err != nil {
+	if err := s.printTable("positions", []string{"ACCOUNT", "COLLATERAL", "DEBT", "DEBT LIMIT", "BAD DEBT", "LIQUIDATABLE"}, rows); err != nil {
 		return err
 	}
-	s.printLine("")
+	s.printBlankLine()
 	s.printField("borrowers", totals.BorrowerCount)
 	s.printField("liquidatable", totals.LiquidatableCount)
 	s.printField("total collateral", lend.FormatValue(totals.Collateral))

@@ -23,6 +23,8 @@ func (s *lendSession) newDeployVerb() *cobra.Command {
 	flags.String("custodian-key", "", "hex public key that alone controls the deposits, instead of --signer-key and --cold-key (default: the devnet's)")
 	addQuorumFlags(flags)
 	flags.String("pool", lend.FormatDecimal(defaults.PoolAmount, lend.TokenDecimals), "AMOUNT to mint into the pool")
+	flags.String("token", "", fmt.Sprintf("ADDRESS of an existing ERC-20 token with %d decimals; the pool then starts empty (default: create a token)", lend.TokenDecimals))
+	deploy.MarkFlagsMutuallyExclusive("token", "pool")
 	flags.String("price", lend.FormatDecimal(defaults.Price, lend.TokenDecimals), "initial price of one coin")
 	for _, setting := range listSettings(&defaults) {
 		flags.String(setting.Name, setting.Format(), setting.Description)
@@ -84,6 +86,13 @@ func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
 	}
 	if parameters.Price, err = lend.ParseDecimal(s.command.Flag("price").Value.String(), lend.TokenDecimals); err != nil {
 		return lend.Parameters{}, fmt.Errorf("--price: %w", err)
+	}
+	if flag := s.command.Flag("token"); flag.Changed {
+		token, err := lend.ParseAddress(flag.Value.String())
+		if err != nil {
+			return lend.Parameters{}, fmt.Errorf("--token: %w", err)
+		}
+		parameters.Token = &token
 	}
 	if parameters.HoldersByRole, err = s.parseRoleFlags(); err != nil {
 		return lend.Parameters{}, err

@@ -59,17 +59,24 @@ func (s *lendSession) findOutputs(ctx context.Context, args []string, blockCount
 	if len(outputs) == 0 {
 		s.printField("status", "unknown: no such output is credited or in the searched blocks; it may not be mined yet")
 	}
+	s.startList("", "outputs")
 	for _, output := range outputs {
-		s.printLine("")
-		s.printField("output", fmt.Sprintf("%s  %s", output.Outpoint, lend.FormatValue(output.Value)))
-		if output.Owner == nil {
-			s.printField("account", "none: it pays no deposit address of a known account (see --accounts)")
-		} else {
-			s.printField("account", fmt.Sprintf("%s, key version %d", output.Owner.Account, output.Owner.KeyVersion))
-		}
-		s.printField("status", describeStage(output))
+		s.printBlankLine()
+		s.printItem("outputs", func() { s.printFoundOutput(output) })
 	}
 	return nil
+}
+
+func (s *lendSession) printFoundOutput(output *locate.Output) {
+	value := lend.FormatValue(output.Value)
+	s.printResult(formatField("output", fmt.Sprintf("%s  %s", output.Outpoint, value)), jsonObject{"output": output.Outpoint.String(), "value": value})
+	if owner := output.Owner; owner == nil {
+		s.printResult(formatField("account", "none: it pays no deposit address of a known account (see --accounts)"), jsonObject{"account": nil})
+	} else {
+		s.printResult(formatField("account", fmt.Sprintf("%s, key version %d", owner.Account, owner.KeyVersion)),
+			jsonObject{"account": owner.Account.Hex(), "key_version": owner.KeyVersion})
+	}
+	s.printField("status", describeStage(output))
 }
 
 // parseDepositQuery also returns the account that args names, if any.

@@ -11,25 +11,24 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
 
-func newCreateKeyCommand() *cobra.Command {
+func (s *lendSession) newCreateKeyVerb() *cobra.Command {
 	return &cobra.Command{
 		Use:   "create-key FILE",
 		Short: "Write a new account or custodian key, and print its address and public key",
 		Args:  checkArguments,
-		RunE: func(command *cobra.Command, args []string) error {
+		RunE: func(_ *cobra.Command, args []string) error {
 			key, err := lend.CreateKey(args[0])
 			if err != nil {
 				return err
 			}
-			table := newTable(command)
-			fmt.Fprintf(table, "address:\t%s\n", crypto.PubkeyToAddress(key.PublicKey))
-			fmt.Fprintf(table, "public key:\t%x\n", crypto.CompressPubkey(&key.PublicKey))
-			return table.Flush()
+			address, publicKey := crypto.PubkeyToAddress(key.PublicKey).Hex(), fmt.Sprintf("%x", crypto.CompressPubkey(&key.PublicKey))
+			s.printResult(fmt.Sprintf("address:     %s\npublic key:  %s\n", address, publicKey), jsonObject{"address": address, "public_key": publicKey})
+			return nil
 		},
 	}
 }
 
-func newSignPSBTCommand() *cobra.Command {
+func (s *lendSession) newSignPSBTVerb() *cobra.Command {
 	return &cobra.Command{
 		Use:   "sign-psbt KEY_FILE",
 		Short: "Sign the base64 PSBT on standard input with a key of the deposits",
@@ -50,8 +49,8 @@ func newSignPSBTCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), text)
-			return err
+			s.printValue("psbt", text)
+			return nil
 		},
 	}
 }

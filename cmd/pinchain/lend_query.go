@@ -34,6 +34,7 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 		markLongRunning(waitPayout),
 		markLongRunning(s.addAccountsFlag(keys)),
 		s.newReconcileVerb(),
+		s.newExportVerb(),
 	}
 }
 
@@ -82,7 +83,8 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 	s.printField("token", s.reader.Deployment.Token)
 	s.printField("paused", isPaused)
 	s.printField("pool", lend.FormatAmount(pool))
-	s.printField("price", fmt.Sprintf("%s per coin, set %s ago", lend.FormatAmount(price.Price), time.Duration(price.Age)*time.Second))
+	s.printResult(formatField("price", fmt.Sprintf("%s per coin, set %s ago", lend.FormatAmount(price.Price), time.Duration(price.Age)*time.Second)),
+		jsonObject{"price": lend.FormatAmount(price.Price), "price_age_seconds": price.Age})
 	if err := s.printSettings(ctx, version, lend.Parameters{Risk: parameters, MaxPriceChangeBps: maxPriceChange}); err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ func (s *lendSession) printDepositAddress(ctx context.Context, args []string) er
 	if err != nil {
 		return err
 	}
-	s.printLine("%s", s.formatScript(script))
+	s.printValue("address", s.formatScript(script))
 	return nil
 }
 
@@ -115,7 +117,7 @@ func (s *lendSession) printBalance(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	s.printLine("%s", lend.FormatAmount(balance))
+	s.printValue("balance", lend.FormatAmount(balance))
 	return nil
 }
 
@@ -134,8 +136,9 @@ func (s *lendSession) printPosition(ctx context.Context, args []string) error {
 	s.printField("debt limit", lend.FormatAmount(position.DebtLimit))
 	s.printField("bad debt", lend.FormatAmount(position.BadDebt))
 	s.printField("liquidatable", position.Liquidatable)
+	s.startList("", "deposits")
 	for _, deposit := range position.Deposits {
-		s.printDeposit(deposit)
+		s.printItem("deposits", func() { s.printDeposit(deposit) })
 	}
 	return nil
 }
@@ -154,7 +157,8 @@ func (s *lendSession) printOutput(ctx context.Context, args []string) error {
 }
 
 func (s *lendSession) printDeposit(deposit contracts.DepositView) {
-	s.printField("deposit", fmt.Sprintf("%s  %s  %s", lend.GetOutpoint(deposit), lend.FormatValue(deposit.Value), describeState(deposit)))
+	output, value, state := lend.GetOutpoint(deposit).String(), lend.FormatValue(deposit.Value), describeState(deposit)
+	s.printResult(formatField("deposit", output+"  "+value+"  "+state), jsonObject{"output": output, "value": value, "state": state})
 }
 
 func describeState(deposit contracts.DepositView) string {
@@ -177,15 +181,17 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
+	s.startList("", "payouts")
 	for offset, payout := range payouts {
-		s.printPayout(startIndex+uint64(offset), payout)
+		s.printItem("payouts", func() { s.printPayout(startIndex+uint64(offset), payout) })
 	}
 	s.printField("payouts listed", len(payouts))
 	return nil
 }
 
 func (s *lendSession) printPayout(index uint64, payout *settlement.Payout) {
-	s.printField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", payout.GetStatus(), payout.LocalHeight))
+	s.printResult(formatField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", payout.GetStatus(), payout.LocalHeight)),
+		jsonObject{"index": index, "status": payout.GetStatus().String(), "block": payout.LocalHeight})
 	switch status := payout.GetStatus(); {
 	case status == lend.PayoutStolen:
 		s.printField("caution", payout.Theft)
@@ -195,11 +201,16 @@ func (s *lendSession) printPayout(index uint64, payout *settlement.Payout) {
 		s.printField("caution", "the pin shows neither the output nor its payment; it is unpaid only if `lend reconcile` says orphaned")
 	}
 	s.printDeposit(payout.Deposit)
-	s.printField("payee", s.formatScript(payout.PayeeScript)+"  "+lend.FormatValue(payout.PayeeValue))
+	s.printPayee("payee", payout.PayeeScript, payout.PayeeValue)
 	if payout.SurplusValue != 0 {
-		s.printField("surplus", s.formatScript(payout.SurplusScript)+"  "+lend.FormatValue(payout.SurplusValue))
+		s.printPayee("surplus", payout.SurplusScript, payout.SurplusValue)
 	}
-	s.printLine("")
+	s.printBlankLine()
+}
+
+func (s *lendSession) printPayee(name string, script []byte, satoshis uint64) {
+	address, value := s.formatScript(script), lend.FormatValue(satoshis)
+	s.printResult(formatField(name, address+"  "+value), jsonObject{name: jsonObject{"address": address, "value": value}})
 }
 
 func (s *lendSession) formatScript(script []byte) string {

@@ -32,11 +32,12 @@ func (s *lendSession) newReconcileVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printUnchecked := func(text string) { s.printElement(formatField("not checked", text), "not_checked", text) }
 		s.printField("external tip", report.Tip)
-		s.printField("not checked", fmt.Sprintf("deposits to unregistered accounts that have no credit; %d accounts are known (see --accounts)", report.AccountCount))
-		s.printField("not checked", fmt.Sprintf("external blocks up to the genesis pin at height %d", config.Network.External.Pin().Height))
+		printUnchecked(fmt.Sprintf("deposits to unregistered accounts that have no credit; %d accounts are known (see --accounts)", report.AccountCount))
+		printUnchecked(fmt.Sprintf("external blocks up to the genesis pin at height %d", config.Network.External.Pin().Height))
 		if !report.IsBookComplete {
-			s.printField("not checked", "the positions of other accounts: "+lend.ErrAccountsPruned.Error())
+			printUnchecked("the positions of other accounts: " + lend.ErrAccountsPruned.Error())
 		}
 		return s.printReconciliation(report)
 	})
@@ -49,6 +50,8 @@ func (s *lendSession) printReconciliation(report reconcile.Report) error {
 	entries := report.Entries
 	counts, values := make(map[reconcile.Result]int), make(map[reconcile.Result]uint64)
 	discrepancyCount := 0
+	s.startList("", "outputs")
+	s.startList("", "totals")
 	for _, entry := range entries {
 		counts[entry.Result]++
 		values[entry.Result] += entry.Value
@@ -56,11 +59,15 @@ func (s *lendSession) printReconciliation(report reconcile.Report) error {
 			discrepancyCount++
 		}
 		if entry.Result > reconcile.Migrated {
-			s.printField("output", fmt.Sprintf("%s  %s  %s  %s", entry.Outpoint, lend.FormatValue(entry.Value), entry.Account, entry.Result))
+			value := lend.FormatValue(entry.Value)
+			s.printElement(formatField("output", fmt.Sprintf("%s  %s  %s  %s", entry.Outpoint, value, entry.Account, entry.Result)), "outputs",
+				jsonObject{"output": entry.Outpoint.String(), "value": value, "account": entry.Account.Hex(), "result": entry.Result.String()})
 		}
 	}
 	for _, result := range slices.Sorted(maps.Keys(counts)) {
-		s.printField(result.String(), fmt.Sprintf("%d, with %s", counts[result], lend.FormatValue(values[result])))
+		value := lend.FormatValue(values[result])
+		s.printElement(formatField(result.String(), fmt.Sprintf("%d, with %s", counts[result], value)), "totals",
+			jsonObject{"result": result.String(), "count": counts[result], "value": value})
 	}
 	if discrepancyCount > 0 {
 		return fmt.Errorf("the loan book and the external chain disagree on %d of %d outputs, including %d overdue payouts", discrepancyCount, len(entries), counts[reconcile.Overdue])

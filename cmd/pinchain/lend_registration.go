@@ -47,8 +47,9 @@ func (s *lendSession) printRegisteredAccounts(ctx context.Context, _ []string) e
 	if err != nil {
 		return err
 	}
+	s.startList("", "accounts")
 	for _, account := range accounts {
-		s.printLine("%s", account)
+		s.printElement(account.Hex()+"\n", "accounts", account.Hex())
 	}
 	return nil
 }

@@ -127,11 +127,10 @@ func (s *lendSession) printKeys(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	table := newTable(s.command)
-	fmt.Fprintln(table, "VERSION\tRETIRED\tDEPOSITS\tVALUE\tUNPAID PAYOUTS\tPUBLIC KEY")
+	var rows [][]any
 	for _, scheme := range schemes {
 		version := scheme.KeyVersion
-		fmt.Fprintf(table, "%d\t%t\t%d\t%s\t%d\t%s\n", version, isRetired[version], depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], scheme.Keys)
+		rows = append(rows, []any{version, isRetired[version], depositCounts[version], lend.FormatValue(values[version]), payoutCounts[version], scheme.Keys})
 	}
-	return table.Flush()
+	return s.printTable("keys", []string{"VERSION", "RETIRED", "DEPOSITS", "VALUE", "UNPAID PAYOUTS", "PUBLIC KEY"}, rows)
 }

@@ -23,6 +23,7 @@ type lendSession struct {
 	dial lendDialer
 
 	endpointFlags
+	lendOutput
 	rpcURLs            []string
 	deploymentPath     string
 	contract           string
@@ -175,25 +176,19 @@ func (s *lendSession) runTransaction(ctx context.Context, args []string, send le
 }
 
 func (s *lendSession) printReceipt(receipt *types.Receipt) {
-	s.printLine("Transaction %s is final in block %d (receipt verified).", receipt.TxHash, receipt.BlockNumber)
-	for _, line := range s.client.Deployment.DescribeEvents(receipt) {
-		s.printLine("  %s", line)
-	}
-	if operation := s.client.FindScheduledOperation(receipt); operation != nil {
-		s.printLine("Nothing has changed yet: the timelock delays this operation. Repeat the command after %s.", formatUnixTime(operation.ReadyAt))
-	}
-}
-
-func (s *lendSession) printLine(format string, args ...any) {
-	output := s.command.OutOrStdout()
-	if s.safe != "" {
-		output = s.command.ErrOrStderr() // Standard output has only the batch file.
-	}
-	fmt.Fprintf(output, format+"\n", args...)
-}
-
-func (s *lendSession) printField(name string, value any) {
-	s.printLine("%-23s%v", name+":", value)
+	s.printItem("transactions", func() {
+		s.printResult(fmt.Sprintf("Transaction %s is final in block %d (receipt verified).\n", receipt.TxHash, receipt.BlockNumber),
+			jsonObject{"hash": receipt.TxHash, "block": receipt.BlockNumber})
+		s.startList("", "events")
+		for _, event := range s.client.Deployment.DecodeEvents(receipt) {
+			s.printElement("  "+event.Description+"\n", "events", event)
+		}
+		if operation := s.client.FindScheduledOperation(receipt); operation != nil {
+			readyTime := formatUnixTime(operation.ReadyAt)
+			s.printResult(fmt.Sprintf("Nothing has changed yet: the timelock delays this operation. Repeat the command after %s.\n", readyTime),
+				jsonObject{"delayed_until": readyTime})
+		}
+	})
 }
 
 func (s *lendSession) getExternalNetwork() bitcoin.Network {

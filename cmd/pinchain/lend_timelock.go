@@ -19,13 +19,13 @@ func (s *lendSession) printOperations(ctx context.Context, _ []string) error {
 	if err != nil {
 		return err
 	}
-	table := newTable(s.command)
-	fmt.Fprintln(table, "OPERATION ID\tSENDER\tREADY\tEXPIRES\tCALL")
+	var rows [][]any
 	for _, operation := range operations {
-		fmt.Fprintf(table, "%x\t%s\t%s\t%s\t%s\n", operation.GetID(), operation.Sender,
-			formatUnixTime(operation.ReadyAt), formatUnixTime(operation.ExpiresAt), lend.DescribeCall(operation.Input))
+		rows = append(rows, []any{
+			fmt.Sprintf("%x", operation.GetID()), operation.Sender, formatUnixTime(operation.ReadyAt), formatUnixTime(operation.ExpiresAt), lend.DescribeCall(operation.Input),
+		})
 	}
-	return table.Flush()
+	return s.printTable("operations", []string{"OPERATION ID", "SENDER", "READY", "EXPIRES", "CALL"}, rows)
 }
 
 func formatUnixTime(seconds *big.Int) string {

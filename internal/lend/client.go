@@ -161,7 +161,7 @@ func (c *Client) sendWithAllowance(ctx context.Context, maxAmount *big.Int, inpu
 // operation that the contract refuses leaves no approval.
 func (c *Client) sendToSpender(ctx context.Context, spender common.Address, maxAmount *big.Int, input []byte) (*types.Receipt, error) {
 	receipt, err := c.sendOrPropose(ctx, Call{To: &spender, Data: input})
-	if !IsRevert(err, "ERC20InsufficientAllowance") {
+	if !c.isAllowanceMissing(ctx, err, spender, maxAmount) {
 		return receipt, err
 	}
 	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(spender, maxAmount)); err != nil {

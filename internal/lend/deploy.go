@@ -65,7 +65,9 @@ type Parameters struct {
 	HoldersByRole map[Role][]common.Address
 	// Keys becomes key version 0.
 	Keys KeySet
-	// PoolAmount is minted into the pool.
+	// Token is an existing ERC-20 token, or nil to create one.
+	Token *common.Address
+	// PoolAmount is minted into the pool, unless Token is set.
 	PoolAmount *big.Int
 	Price      *big.Int
 	// ReleasedCode is empty, or the hex creation code of an implementation below version 4, which has no modules.
@@ -171,14 +173,19 @@ func buildModuleCreation(index int, previousModule common.Address) Call {
 }
 
 // PlanDeployment returns the calls that deployer sends, with consecutive nonces from firstNonce, and
-// the deployment that results. The first treasurer owns the token.
+// the deployment that results. The first treasurer owns a new token.
 func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Parameters) ([]Call, Deployment) {
 	var calls []Call
 	addCreation := func(call Call) common.Address {
 		calls = append(calls, call)
 		return crypto.CreateAddress(deployer, firstNonce+uint64(len(calls)-1))
 	}
-	token := addCreation(Call{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)})
+	var token common.Address
+	if parameters.Token != nil {
+		token = *parameters.Token
+	} else {
+		token = addCreation(Call{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)})
+	}
 	var implementation common.Address
 	if parameters.ReleasedCode != "" {
 		implementation = addCreation(Call{Data: common.FromHex(parameters.ReleasedCode)})
@@ -191,9 +198,11 @@ func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Param
 	initializerCall := lendBinding.PackInitialize(deployer, token, custodianKey, parameters.Risk)
 	proxyArguments := contracts.NewLendProxy().PackConstructor(implementation, initializerCall)
 	proxy := addCreation(Call{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)})
-	calls = append(calls, Call{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)})
-	if treasurers := parameters.HoldersByRole[RoleTreasurer]; len(treasurers) > 0 {
-		calls = append(calls, Call{To: &token, Data: tokenBinding.PackTransferOwnership(treasurers[0])})
+	if parameters.Token == nil {
+		calls = append(calls, Call{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)})
+		if treasurers := parameters.HoldersByRole[RoleTreasurer]; len(treasurers) > 0 {
+			calls = append(calls, Call{To: &token, Data: tokenBinding.PackTransferOwnership(treasurers[0])})
+		}
 	}
 	for _, input := range parameters.planConfiguration(deployer) {
 		calls = append(calls, Call{To: &proxy, Data: input})
@@ -231,6 +240,11 @@ func (p Parameters) planConfiguration(deployer common.Address) [][]byte {
 
 // Deploy sends the calls of PlanDeployment from the account of operatorKey.
 func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, parameters Parameters) (Deployment, error) {
+	if parameters.Token != nil {
+		if err := checkToken(ctx, node, *parameters.Token); err != nil {
+			return Deployment{}, err
+		}
+	}
 	operator := newSender(node, operatorKey)
 	// The first call does not depend on its nonce.
 	calls, _ := PlanDeployment(operator.address, 0, parameters)

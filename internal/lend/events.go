@@ -11,11 +11,28 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 )
 
-// DescribeEvents returns a line of text for each event that Dolmen Lend emitted in receipt. It omits
+// Event is a decoded event of Dolmen Lend.
+type Event struct {
+	Name string `json:"name"`
+	// Arguments holds the text of each argument, by name.
+	Arguments map[string]string `json:"arguments"`
+	// Description has the name and the arguments on one line.
+	Description string `json:"-"`
+}
+
+// DescribeEvents returns the descriptions of DecodeEvents.
+func (d Deployment) DescribeEvents(receipt *types.Receipt) (lines []string) {
+	for _, event := range d.DecodeEvents(receipt) {
+		lines = append(lines, event.Description)
+	}
+	return lines
+}
+
+// DecodeEvents returns the events that Dolmen Lend emitted in receipt. It omits
 // events that this program's version of the contract does not define.
-func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
+func (d Deployment) DecodeEvents(receipt *types.Receipt) []Event {
 	contractABI := lendBinding.GetABI()
-	var lines []string
+	var events []Event
 	for _, log := range receipt.Logs {
 		if log.Address != d.Lend || len(log.Topics) == 0 {
 			continue
@@ -27,10 +44,14 @@ func (d Deployment) DescribeEvents(receipt *types.Receipt) []string {
 		indexed := slices.DeleteFunc(slices.Clone(event.Inputs), func(input abi.Argument) bool { return !input.Indexed })
 		arguments := argumentsByName{}
 		if event.Inputs.UnpackIntoMap(arguments, log.Data) == nil && abi.ParseTopicsIntoMap(arguments, indexed, log.Topics[1:]) == nil {
-			lines = append(lines, event.Name+arguments.formatAll(event.Inputs))
+			textByName := make(map[string]string)
+			for name := range arguments {
+				textByName[name] = arguments.formatArgument(name)
+			}
+			events = append(events, Event{event.Name, textByName, event.Name + arguments.formatAll(event.Inputs)})
 		}
 	}
-	return lines
+	return events
 }
 
 // DescribeCall returns the function and the arguments of a call of Dolmen Lend, its token or its vault, or else input in hex.

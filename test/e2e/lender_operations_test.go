@@ -26,6 +26,9 @@ func TestLenderOperations(t *testing.T) {
 	n.monitorLoan()
 	outpoint, custodianFlags := n.rotateKey(outpoint)
 	n.payStuckRelease(outpoint, custodianFlags)
+	n.exportPaidLedger()
+	n.queryAsJSON(outpoint)
+	n.lendExistingToken()
 }
 
 // followDeposit asks where a deposit is at each stage, and returns it once it is credited.
@@ -107,6 +110,7 @@ func (n *lenderNetwork) rotateKey(outpoint string) (successor string, custodianF
 	for _, isOrphaned := range []bool{true, false} {
 		requireOneCount()
 		require.Contains(t, n.runLend("keys"), "0 true 0 0 coin 1 ")
+		n.exportLedger()
 		custodian, _ := n.startCustodian(custodianFlags...)
 		n.mineUntilText("payout 0: paid", n.listPayouts)
 		custodian.Kill()

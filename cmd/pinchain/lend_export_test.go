@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+// eventOmittingNode hides the logs of one event.
+type eventOmittingNode struct {
+	lend.Node
+	eventName string
+}
+
+func (n eventOmittingNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	logs, err := n.Node.FilterLogs(ctx, query)
+	id := contracts.NewDolmenLend().GetABI().Events[n.eventName].ID
+	return slices.DeleteFunc(logs, func(log types.Log) bool { return log.Topics[0] == id }), err
+}
+
+func TestExportEntersInterestAndRefusesAnIncompleteLedger(t *testing.T) {
+	f := newLendFixture(t)
+	f.payRelease()
+	f.creditDeposit()
+	f.requireOutput("configure --interest-rate 10", "ParametersUpdated")
+	f.requireOutput("borrow 1000", "Borrowed")
+	f.AdvanceTime(365 * 24 * time.Hour)
+	ledger := f.requireOutput("export", "")
+	require.Regexp(t, `,borrow,\w+,,,,1000, \d+,,interest,\w+,,,,100(\.\d+)?,$`, ledger)
+
+	for _, eventName := range []string{"DepositCredited", "DepositReleased", "PayoutCreated", "Borrowed"} {
+		liar := eventOmittingNode{f.Node, eventName}
+		_, err := f.runAtNodes("export", liar)
+		require.ErrorIs(t, err, lend.ErrLedgerMismatch, eventName)
+		_, err = f.runAtNodes("export", liar, f.Node)
+		require.ErrorIs(t, err, lend.ErrUnconfirmed, eventName)
+		output, err := f.runAtNodes("export", liar, f.Node, f.Node, f.Node)
+		require.NoError(t, err)
+		require.Equal(t, ledger, strings.Join(strings.Fields(output), " "))
+	}
+	f.PruneHistory()
+	f.requireError("export", "needs nodes that have the logs of all blocks")
+}
+
+func TestExportCountsAnEvictedDeposit(t *testing.T) {
+	f := newLendFixture(t)
+	fork := f.Pin
+	f.creditDeposit()
+	f.MineBranch(fork, 9)
+	for range lend.MaxPositionDeposits {
+		f.creditDeposit()
+	}
+	require.Equal(t, lend.MaxPositionDeposits, strings.Count(f.requireOutput("position", ""), "deposit:"))
+	require.Equal(t, lend.MaxPositionDeposits+1, strings.Count(f.requireOutput("export", ""), ",credit,"))
+}
+
+// stringRevertNode reports a missing allowance like a token without the errors of ERC-6093.
+type stringRevertNode struct{ lend.Node }
+
+func replaceAllowanceError(err error) error {
+	if data, isRevert := ethclient.RevertErrorData(err); isRevert && lend.DecodeRevert(data).Name == "ERC20InsufficientAllowance" {
+		return &lend.RevertError{Reason: "transfer amount exceeds allowance"}
+	}
+	return err
+}
+
+func (n stringRevertNode) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	gas, err := n.Node.EstimateGas(ctx, message)
+	return gas, replaceAllowanceError(err)
+}
+
+func (n stringRevertNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	output, err := n.Node.CallContract(ctx, message, height)
+	return output, replaceAllowanceError(err)
+}
+
+func TestFundApprovesATokenThatRevertsWithAString(t *testing.T) {
+	f := newLendFixture(t)
+	f.requireOutput("mint 5", "receipt verified")
+	_, err := f.runAtNodes("fund 5", stringRevertNode{f.Node})
+	require.NoError(t, err)
+	f.requireOutput("status", "pool: 100005 DUSD")
+}
