@@ -101,3 +101,8 @@ This commit has paced relays, a window that follows the leader's execution, hint
 - Execution took 71 to 81 µs of wall time for a transaction on the median machine. The dataset was smaller, so that is not comparable with the 120 µs of run 1.
 
 Every promise that the run exercised held.
+
+## Question for run 3
+
+Entry nodes now resend only on the leader's credit, relays carry hints, and retries cost less. Does that end both collapses, and what is the table at the full size of 150 validators? We ask the pool for that size again.
+[The scenario](time-on-150-machines-third.toml) has the liars before the overload, because in run 2 the doubled deadlines of 22 failed terms had lengthened their terms.
