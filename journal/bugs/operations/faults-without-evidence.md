@@ -21,7 +21,7 @@ Reading the code found two more races. `leader_count` came from a second query, 
 
 ## Fix
 
-No minimum, bound, load, seed or start time changed. A fault changes only if its evidence would be missing: [the manual](../../../docs/scenarios.md#faults-that-lack-evidence) has the rules.
+No minimum was lowered, and no bound, load, seed or start time changed. A fault changes only if its evidence would be missing: [the manual](../../../docs/scenarios.md#faults-that-lack-evidence) has the rules.
 The leaders are selected again until the count agrees, and a status is requested for 4.5 s.
 
 | Reproduction, one run each | Before | After |
@@ -34,6 +34,11 @@ The leaders are selected again until the count agrees, and a status is requested
 With all scenarios packed onto 8 cores instead of 32, `catchup` halted for good, with every peer connected. Its logs are gone. A `rejoin` waits for the previous catch-up of its validator, and on 2 cores the faults were tens of seconds late.
 So the empty disks of one group can meet the old disks of another, and 4 of 7 validators without their votes must wait for an operator. Two overlapping faults with empty disks gave the same symptom.
 A `rejoin` that loses votes now waits until fewer than f others have such a loss, and that pair of faults passes.
+
+## The replay ended before its reorg
+
+On 2 cores `catchup` had `reorg_event_count` 0: only 837 blocks of the gap were mined in time, so the replay ended at 41 s, before the late pin had followed the reorg of 37 s.
+That reorg now requires an event, and so reaches the pin. This alone did not help. On a small machine the test also halves the rate of the slow feed: the replay then ended at 55 s, and the run passed. One run each.
 
 ## Rejected
 
