@@ -8,7 +8,6 @@ import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { it, type TestContext } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { JsonRpcProvider, Wallet } from "ethers";
 import { createWalletClient, http, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
@@ -33,8 +32,6 @@ interface Trace {
   steps: string[][];
 }
 
-/** A node holds a request before it returns null. That outlasts the 250 ms for which ethers caches the block number. */
-const nullReceiptDelayMs = 500;
 const tracePath = join(harness.checkoutDirectory, "internal/testtools/bench/load/testdata/wallet-calls.json");
 const traces = JSON.parse(await readFile(tracePath, "utf8")) as Trace[];
 
@@ -48,8 +45,7 @@ async function startProxy(test: TestContext, trace: Trace, requests: string[]) {
     if (method !== "eth_getTransactionReceipt")
       return { jsonrpc: "2.0", id, result: await harness.callMethod(method, ...params) };
     const receipt = await harness.waitUntil(() => harness.callMethod(method, ...params));
-    const isNull = receiptRequestCount++ < (trace.nullReceiptCount ?? 0);
-    return { jsonrpc: "2.0", id, result: isNull ? await setTimeout(nullReceiptDelayMs, null) : receipt };
+    return { jsonrpc: "2.0", id, result: receiptRequestCount++ < (trace.nullReceiptCount ?? 0) ? null : receipt };
   };
   const server = createServer((request, response) => {
     void json(request).then(async (body) => {
