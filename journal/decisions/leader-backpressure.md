@@ -75,5 +75,8 @@ Blocks of 50 ms also gain 40 to 50 ms with 49 down. They cost every validator 8%
 
 ## What still fails
 
+At `8a7677ea`, 14 of the 285 smaller seeds violate a property, against 34 before. The earlier count used the stricter checks, so part of the difference is theirs. Honest leaders are replaced in 6 seeds, against 26, and that check is unchanged.
+Of the ten failing seeds with 150 validators, three still fail. The other seeds of the thousand were not run again. Three named cases now use only 80 to 89% of the capacity in an overload; their leaders resigned or were replaced before.
+
 On the real machines the default rates admit about 15,500 tx/s, but one leader's execution was saturated at 9,000 while the median voter ran at the rates.
 A leader below about 55% of both cannot make its blocks full within the deadline for acknowledgements, so nothing limits the load, and it is replaced. The remedy is rates that a leader sustains.
