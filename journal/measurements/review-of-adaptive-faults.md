@@ -1,6 +1,6 @@
 # Review of the adaptive faults and the other tests that changed after d86213e8
 
-This is a model review, by a reviewer who wrote none of the changes from d86213e8 to 22225f8f. It follows [the previous one](review-of-replaced-tests.md).
+This is a model review, by a reviewer who wrote none of the changes from d86213e8 to e7d54fbf. It follows [the previous one](review-of-replaced-tests.md).
 The verdicts come from the diff, apart from the runs listed below. No scenario, Go end-to-end test or browser test was run.
 
 ## Less strict
@@ -21,6 +21,7 @@ The verdicts come from the diff, apart from the runs listed below. No scenario, 
 |---|---|
 | A `lie` continues, and moves the leadership or the requests | It adds lying time within f. Missing evidence still fails, and no bound moved. |
 | A `rejoin` stays down longer, or waits while f validators have lost their votes | It is never shorter. More than f losses are outside the promises. |
+| On a small machine, the test of `catchup` halves the rate of the slow feed, and its second reorg must reach the pin | The workload changed after a failure, but the test was wrong there: its replay ended before the reorg that it must meet. The fault is harsher, one minimum was added, and the full-size run keeps its rate. |
 | A fault selects its leaders again; statuses are polled for 4.5 s | The evidence still comes from a separate query. |
 | The lie tests assign the liar's role; `costly_payloads` has its own network | The assertions and the tolerance are unchanged. |
 | The simulation names a term's leader by its proposals, and caps `ElectedCount` | The two named cases that use it had 3 and 7 faulty terms in a row, and ask for 3 and 6. |
@@ -38,4 +39,4 @@ The verdicts come from the diff, apart from the runs listed below. No scenario, 
 ## Code that was read
 
 No fork or wrong answer was found in the discount for sender hints (cached and uncached entries, batch boundaries, the system sender), in the script index
-(sums, cursors, reorgs, rebuilds, spenders), or in `peerblocks` and its confirmation of reads. That is from reading alone. The page format of the script index was not read.
+(sums, cursors, reorgs, rebuilds, spenders), or in `peerblocks` and its confirmation of reads. That is from reading alone.
