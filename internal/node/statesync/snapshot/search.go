@@ -52,7 +52,7 @@ type Search struct {
 	builders []quorum.ValidatorIndex
 	// refusers did not hold height at the last poll.
 	refusers []quorum.ValidatorIndex
-	// needsMoreBuilders is set once the first builders are late.
+	// needsMoreBuilders is set once the first builders are late, or cannot yield a certificate.
 	needsMoreBuilders bool
 	// requestTime is that of the first request for height. At busyTime an honest builder was last sure to be working.
 	requestTime, busyTime time.Time
@@ -177,9 +177,13 @@ func (s *Search) observeBuilders(result pollResult) {
 	if result.busyCount >= threshold {
 		s.busyTime = time.Now()
 	}
+	// If each builder has signed or is silent, and there is no certificate, some signatures are false.
+	isExhausted := result.busyCount == result.silentCount && !slices.ContainsFunc(s.builders, func(peer quorum.ValidatorIndex) bool { return slices.Contains(s.refusers, peer) })
 	// The last builders get as long again as the others took.
 	timeout := max(minStragglerTimeout<<min(s.client.failureCount.Load(), maxStragglerDoublings), s.busyTime.Sub(s.requestTime))
 	switch {
+	case !s.needsMoreBuilders && (len(s.builders)-result.silentCount < threshold || isExhausted):
+		s.needsMoreBuilders, s.busyTime = true, time.Now()
 	case time.Since(s.busyTime) <= timeout:
 	case s.needsMoreBuilders:
 		s.hasFailed = true
@@ -238,6 +242,8 @@ type pollResult struct {
 	candidateCount int
 	// busyCount counts the builders that have neither signed nor refused.
 	busyCount int
+	// silentCount counts the builders without a valid reply.
+	silentCount int
 }
 
 func (s *Search) pollOffers(ctx context.Context) pollResult {
@@ -282,6 +288,9 @@ func (r *pollResult) countReply(peer quorum.ValidatorIndex, offers []offer, requ
 	r.candidateCount++
 	if isBuilder && state != peerSigned {
 		r.busyCount++
+	}
+	if isBuilder && state == peerSilent {
+		r.silentCount++
 	}
 }
 

@@ -54,6 +54,41 @@ func TestBuildersThatNeverSignAreReplacedWithoutAskingAll(t *testing.T) {
 	})
 }
 
+func TestBuildersAreAddedAtOnceIfTooFewSendAValidReply(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
+		threshold := h.client.config.Network.ValidatorSet.WeakQuorum()
+		for _, replyCount := range []int{threshold, threshold - 1} {
+			search, result := h.client.NewSearch(KindState, 0), pollResult{holderCounts: make(map[protocol.Height]int)}
+			search.requestHeight(Interval)
+			search.selectBuilders()
+			for index, peer := range search.builders {
+				var offers []offer
+				if index < replyCount {
+					offers = []offer{{ID: snapshotID{Height: Interval}}}
+				}
+				result.countReply(peer, offers, Interval, true)
+			}
+			search.observeBuilders(result)
+			require.Equal(t, replyCount < threshold, search.needsMoreBuilders, "%d valid replies", replyCount)
+		}
+	})
+}
+
+func TestBuildersAreAddedAtOnceIfAllHaveSignedWithoutACertificate(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
+		search, result := h.client.NewSearch(KindState, 0), pollResult{holderCounts: make(map[protocol.Height]int)}
+		search.requestHeight(Interval)
+		search.selectBuilders()
+		for _, peer := range search.builders {
+			result.countReply(peer, []offer{{ID: snapshotID{Height: Interval, ManifestHash: [32]byte{1}}}}, Interval, true)
+		}
+		search.observeBuilders(result)
+		require.True(t, search.needsMoreBuilders)
+	})
+}
+
 func TestBuilderThatRefusesIsReplacedAtOnce(t *testing.T) {
 	runWithFakeClock(t, func(t *testing.T, h *harness) {
 		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
