@@ -163,3 +163,8 @@ and had run for minutes when we made its function return at once with a debugger
 | 12,000 tx/s is not held | Leader 85 kept its term for the first 8 s of that load. Its host took 27% of its CPU time in the window. Then it lost its term, and 15 successors lost theirs in 1 to 2 s each, nearly all for a late transaction, while the median validator was 38% idle and only 20 of 168 blocks were full. | A new leader needs longer to take in a backlog than its witnesses allow. Credit keeps its link free, and the network now recovers in 13 s instead of never. But the default rates admit 16,000 tx/s, so blocks do not become full, and neither the base fee nor admission reacts. Rates that a leader sustains were not tried. |
 | 49 costly liars | Five liars led within 13 s, and cost 1.3 to 2.4 s each. Six honest leaders also lost their terms to the backlog. No client that can fail over lost a transaction, against 16,868 failures with dc017e0. | The same intake of a new leader. |
 | Wallets and other clients with one endpoint | Their failures and tails are those of the few VMs that stay slower than the load. | Such a node would have to get results without executing, or its clients need a second endpoint. |
+
+## Question for run 4
+
+Do rates that a leader sustains, 0.6 of the defaults, stop the changes of leader in an overload and after liars? If so, the default is wrong; if not, the mechanism is.
+The changes need many entry nodes and distant links, and occurred with 76 validators, so [this run](time-on-150-machines-fourth.toml) has that size and little data.
