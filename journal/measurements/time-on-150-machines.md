@@ -21,7 +21,7 @@ The copies grow with the number of validators, so these runs keep 76. They use [
 ## Method
 
 The machines were shared EPYC VMs with 4 cores and links of 1 Gbit/s, in three regions with the mission's round trips. Their traffic is tunneled on their own cores.
-**Runs 1 and 2 have 76 validators (32, 25 and 19). [Run 3](#run-3-commit-22225f8f-150-validators) has the full size.** Each had one seed, and none replayed.
+**Runs 1, 2 and 4 have 76 validators (32, 25 and 19). [Run 3](#run-3-commit-22225f8f-150-validators) has the full size.** Each had one seed, and none replayed.
 
 - **Phases.** With `log_level = "DEBUG"` a validator logs when each block was verified, finalized, executed and certified, counted from the proposal's timestamp.
   For each block we took the time of the median machine, of the 90th percentile and of the last. The tables have the median block. Clocks differ by up to tens of milliseconds.
@@ -160,7 +160,7 @@ and had run for minutes when we made its function return at once with a debugger
 | Gap | Measurement | What might close it |
 |---|---|---|
 | The median is 2.8 times the limit | Machines are 57% idle. Of the 146 ms above the limit, about 55 are the wait for the next block. The rest is the second hop through shard relays and collectors, and their CPU time. | Blocks of 50 ms gain 33 / 46 ms in the simulation, for 0.3 cores. Direct votes would save a hop for 150² messages, and were not tried. |
-| 12,000 tx/s is not held | Leader 85 kept its term for the first 8 s of that load. Its host took 27% of its CPU time in the window. Then it lost its term, and 15 successors lost theirs in 1 to 2 s each, nearly all for a late transaction, while the median validator was 38% idle and only 20 of 168 blocks were full. | A new leader needs longer to take in a backlog than its witnesses allow. Credit keeps its link free, and the network now recovers in 13 s instead of never. But the default rates admit 16,000 tx/s, so blocks do not become full, and neither the base fee nor admission reacts. Rates that a leader sustains were not tried. |
+| 12,000 tx/s is not held | Leader 85 kept its term for the first 8 s of that load. Its host took 27% of its CPU time in the window. Then it lost its term, and 15 successors lost theirs in 1 to 2 s each, nearly all for a late transaction, while the median validator was 38% idle and only 20 of 168 blocks were full. | A new leader needs longer to take in a backlog than its witnesses allow. Credit keeps its link free, and the network now recovers in 13 s instead of never. But the default rates admit 16,000 tx/s, so blocks do not become full, and neither the base fee nor admission reacts. [Run 4](#run-4-commit-774777ed-06-of-the-rates) tried lower rates. |
 | 49 costly liars | Five liars led within 13 s, and cost 1.3 to 2.4 s each. Six honest leaders also lost their terms to the backlog. No client that can fail over lost a transaction, against 16,868 failures with dc017e0. | The same intake of a new leader. |
 | Wallets and other clients with one endpoint | Their failures and tails are those of the few VMs that stay slower than the load. | Such a node would have to get results without executing, or its clients need a second endpoint. |
 
@@ -168,3 +168,22 @@ and had run for minutes when we made its function return at once with a debugger
 
 Do rates that a leader sustains, 0.6 of the defaults, stop the changes of leader in an overload and after liars? If so, the default is wrong; if not, the mechanism is.
 The changes need many entry nodes and distant links, and occurred with 76 validators, so [this run](time-on-150-machines-fourth.toml) has that size and little data.
+
+## Run 4: commit 774777ed, 0.6 of the rates
+
+| Window | p50 / p99, ms | Receipts a second | Share of the peak | Changes of leader |
+|---|---|---|---|---|
+| 24 with `costly_payloads`: first 10 s; later | 839 / 3,972; 245 / 401 | 2,983; 2,991 | | 3; 0 |
+| 9,000/s | 361 / 637 | 8,923 | 99% | 0 |
+| 12,000/s, with 145 of 150 blocks full | 462 / infinite, from refusals | 9,568 | 98% | 0 |
+| **19,000/s** | Highest tips: 784 / **2,322**, and none failed | 7,494 | **75%** | **11** |
+| The 25 s after, at 3,000/s | p50 2,611, and **no recovery** within them | 6,292 | | 8 |
+
+Every promise that the run exercised held. The liars' window is not comparable with run 3, because only one liar led. Two generators were late from 12,000/s on.
+
+**Both the default and the mechanism are wrong.** With rates that it sustains, a leader keeps its term and the peak throughput in an overload: this one did so for 22 s, 7 of them at twice the peak.
+Once it had lost its term to a timeout, no successor kept one. The established leader's pool held 20,000 to 30,000 transactions. A successor's held 1,000 to 7,000 of a backlog of over 80,000, although it received 300 to 640 Mbit/s.
+So about half of its blocks had room, and witnesses reported it after an idle time of 314 to 435 ms in most of the lines that we read. A tenth of the machines executed over 7 s late.
+
+The next step is the start of a term: a successor could pool the best of the backlog before it leads, or the idle counter could allow for its intake. We have no profile of a new leader's first second, and do not know which traffic fills its link.
+The default rates stay as they are for now, because lower ones exclude the required 12,000 tx/s and do not end the changes of leader.
