@@ -34,3 +34,25 @@ Each cell has the three runs. "Failed" means that over 1% of the transactions go
 - **An overload that saturates the cores is handled worse than by the release.** The validators used 3.85 cores, and more leaders were replaced. We have no profile. The likely cause is the one that the simulation shows:
   each validator also serves 5,000 requests a second, so it executes below the network's rates, and as a leader it resigns. The generator was also up to 370 ms late, against 83 ms beside the release.
   The next steps are a profile of this window, cheaper refusals, and a leader that sheds its clients' load before it resigns.
+
+## Commit 7912008f
+
+The same method, with seeds 9301 to 9303. This commit has the intake that yields to execution, credit for resends, and hints in the payload. They were not separated.
+**The host took up to 45% of the CPU time during its third run**, and at most 2% in the two other runs that recorded it. By the host's count, the CPUs waited 1,146 s in that run and under 19 s in each of the other five. Every run kept every promise that it exercised.
+
+| Load | Measure | `dc017e0` | `7912008f` |
+|---|---|---|---|
+| 3,000/s | p99, ms | 175, 158, 163 | 151, 150, 150 |
+| 3,000/s, one leader with `costly_payloads` | p99, ms | 2,199, 1,974, 1,921 | 1,528, 1,425, 1,557; 3 failed in the first |
+| 6,000/s | p99, ms | 239, 236, 215 | 177, 174, 223 |
+| | Cores of the busiest validator | 2.60, 2.53, 2.40 | 1.84, 1.68, 1.99 |
+| 8,000/s | p99, ms | 332, 307, 289 | 204, 205, failed |
+| 10,000/s | p99, ms | Failed in all | 245, 225, failed |
+| 12,000/s | p99, ms | Failed in all | 287, 279, failed |
+| 20,000/s | Receipts a second | 7,312, 6,873, 8,381 | 11,975, 13,587, 6,045 |
+| | Changes of leader | 4, 3, 2 | 0, 0, 2 |
+| | p99 of the highest tips, ms | 4,147, 4,858, 3,864 | 885, 817, failed |
+| 3,000/s, from 5 s after that | Failed transactions | 2, 21, 0 | 0, 0, 1 |
+| The whole run | Bytes that a validator wrote for a receipt | 3,780, 3,790, 3,670 | 2,120, 1,870, 2,060 |
+
+On a quiet host the regression in this overload is gone. The sustained load and the CPU time still miss their targets, and the bytes now miss theirs in two runs of three, probably through the hints and the script index.

@@ -56,3 +56,5 @@ The upgrade tests passed while another process held the recorded port of the val
 The overload test of `test/e2e` passed too, but it has failed on 2 cores, where its generator hardly reaches an overload.
 
 Rejected: running the simulation beside the networks at an idle priority, and 2 instead of 3 cores for a network of `test/e2e`. Both add contention to tests with timeouts, and the estimate meets the limit without them.
+
+A full run of `.ci/run` at 7912008f took 28.5 minutes on 32 cores with warm caches and up to 22% steal. About 4 of them were [one failing test](../bugs/operations/last-copy-test-kills-before-execution.md); everything else passed.
