@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -42,8 +43,13 @@ func TestStoppedValidatorWithTheOnlyCopyOfABranchIsNotRemovedSilently(t *testing
 	n.waitUntil(holder, func(status pinapi.NodeStatus) bool { return status.Pin.ReorgCount > 0 && hasAllHistory(status) })
 	reorgs, err := n.Validators[holder].Client.GetReorgs(t.Context(), 0, 1)
 	require.NoError(t, err)
-	for index := range n.Validators {
-		n.killValidator(index)
+	// A validator that starts before the reorg needs the removed body to execute. So each one executes the reorg, and stores that state as it stops.
+	for index := range holder {
+		n.waitUntil(index, func(status pinapi.NodeStatus) bool { return status.Pin.ReorgCount > 0 })
+	}
+	for _, validator := range n.Validators {
+		validator.Process.Signal(syscall.SIGTERM)
+		<-validator.Process.Exited()
 	}
 	n.replaceExternalPeers()
 	for index := range holder {

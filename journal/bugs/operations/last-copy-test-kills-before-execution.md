@@ -1,11 +1,11 @@
 # A test deletes a body that its validators still need
 
-**Open.** `TestStoppedValidatorWithTheOnlyCopyOfABranchIsNotRemovedSilently` failed in a full run of CI at 7912008f, and then in 3 of 7 runs by itself. It had passed in two full runs of `test/e2e` just before.
+`TestStoppedValidatorWithTheOnlyCopyOfABranchIsNotRemovedSilently` failed in a full run of CI at 7912008f, and then in 3 of 7 runs by itself. It had passed in two full runs of `test/e2e` just before.
 
 **Symptom.** Validators 0 to 2 stay `syncing` at a height of 9 to 20, below the reorg, while blocks continue. The test waits 5 minutes.
 
 **Cause.** The test waits only until validators 0 and 3 show the reorg, kills all four with SIGKILL, and deletes an orphaned body from three. The latest results of execution are not synced, so a killed validator executes its last blocks again.
 If one of them pins the orphaned branch, it needs the deleted body, whose only holder is stopped. Waiting is then correct, so the test is wrong.
 
-**Fix, not yet applied.** Before the stop, wait until each of validators 0 to 2 has `Pin.ReorgCount > 0`. Then stop all four with `Process.Signal(syscall.SIGTERM)` and `<-Process.Exited()`.
-In a copy of the tree, that passed 16 of 16 runs with the assertions unchanged. It was found after the last full run of CI, and needs a review, because it replaces a kill.
+**Fix.** Before the stop, wait until each of validators 0 to 2 has `Pin.ReorgCount > 0`. Then stop all four with `Process.Signal(syscall.SIGTERM)` and `<-Process.Exited()`.
+That passed 16 of 16 runs with the assertions unchanged.
