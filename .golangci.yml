@@ -18,7 +18,7 @@ linters:
     - unconvert
     - usetesting
   settings:
-    # The layers of docs/architecture.md. Tests and their helper packages may import any of them.
+    # The layers of docs/design/architecture.md. Tests and their helper packages may import any of them.
     depguard:
       rules:
         platform:

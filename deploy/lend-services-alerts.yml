@@ -8,7 +8,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A price feed or a liquidator does not answer scrapes.
-          runbook: docs/lend-services.md#monitoring
+          runbook: docs/lend/services.md#monitoring
 
       - alert: PriceFeedUnhealthy
         expr: pinchain_price_feed_problems > 0
@@ -16,7 +16,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The feed cannot report, or the contract's price is stale. /healthz has the cause.
-          runbook: docs/lend-services.md#monitoring
+          runbook: docs/lend/services.md#monitoring
 
       - alert: PriceSourceFailing
         expr: pinchain_price_feed_failing_sources > 0
@@ -24,7 +24,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A source gives no valid answer. The feed's log names it.
-          runbook: docs/lend-services.md#monitoring
+          runbook: docs/lend/services.md#monitoring
 
       - alert: LiquidatorUnhealthy
         expr: pinchain_liquidator_problems > 0
@@ -32,4 +32,4 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The liquidator lacks tokens, or its rounds fail. /healthz has the cause.
-          runbook: docs/lend-services.md#monitoring
+          runbook: docs/lend/services.md#monitoring

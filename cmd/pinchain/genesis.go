@@ -40,7 +40,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.Uint32Var(&pinHeight, "pin-height", 0, "height of the genesis pin (default with --external-peer: 9 below the tip)")
 	flags.StringVar(&options.Pin.Hash, "pin-hash", "", "hash of the genesis pin, instead of --external-peer")
 	flags.StringVar(&options.Pin.Work, "pin-work", "", "cumulative work of the genesis pin in hex, instead of --external-peer")
-	addLimitFlags(flags, &options.Limits, "see docs/epochs.md")
+	addLimitFlags(flags, &options.Limits, "see docs/design/epochs.md")
 	requireFlags(command, "chain-id")
 	return command
 }

@@ -18,7 +18,7 @@ the filesystem gives each new file an identity that no copy tool preserves.
 A validator without a valid record has lost votes. It replies to no poll and does not count itself, until n-q+f+1 others have replied. If too few exist, it waits for an operator's command.
 Two exceptions are gone: that a poll without a notarization shows a new epoch, and that the threshold is at most n, which exempted a sole validator.
 
-The record is a directory that holds its own inode number and birth time, and has the epoch and the store's write count in its name. [Storage](../../docs/storage.md#the-continuity-record) lists what keeps and what loses it.
+The record is a directory that holds its own inode number and birth time, and has the epoch and the store's write count in its name. [Storage](../../docs/operate/storage.md#the-continuity-record) lists what keeps and what loses it.
 A permission is a record with count 0. The first write renames it, so it needs no state of its own, and a backup of it is a copy like any other.
 
 ## Options

@@ -7,7 +7,7 @@ Overloads still replaced honest leaders, and each correction gave liars more tim
 
 ## Decision
 
-Package `inclusion` counts executed blocks with the idle and order counters of the review. [The manual](../../docs/consensus.md#late-transactions) has the rule. It has its own store of witnessed transactions, so none of them enters the pool.
+Package `inclusion` counts executed blocks with the idle and order counters of the review. [The manual](../../docs/design/consensus.md#late-transactions) has the rule. It has its own store of witnessed transactions, so none of them enters the pool.
 The witnesses, their budgets and the threshold of reports are unchanged. A wait that is not zero gets 300 ms for the blocks before the first counted one, so the deadline of 650 ms allows three blocks with room.
 
 ## What the paper design lacked
@@ -43,7 +43,7 @@ A resignation moves the work to a machine that has caught up, and is simpler.
 The last row is inherent in a rule that reads only executed blocks. The window admits three of the costliest transactions before any counted block, two more are the evidence, and three more are ordered meanwhile.
 Counting from the forward instead of the relay would save one of the eight, and would blame a leader whose queue of forwarded transactions is long.
 
-Of the first 100 random seeds, 30 violated a property with the old pool. With the whole new path, 12 of 96 do; four seeds with 150 validators were not run. [The manual](../../docs/simulation.md#the-five-properties) lists them.
+Of the first 100 random seeds, 30 violated a property with the old pool. With the whole new path, 12 of 96 do; four seeds with 150 validators were not run. [The manual](../../docs/testing/simulation.md#the-five-properties) lists them.
 With 49 costly liars of 150, eight lying leaders in a row took 1.1 to 1.5 s each, and two honest successors were still replaced. A serial rate of 90 instead of 75 million a second made that 1.6 to 2.3 s each, so the default stayed.
 
 ## Real processes

@@ -5,7 +5,7 @@
 ## Problem
 
 Blocks were capped by declared gas, and tips had no effect. Admission had 18 constants, tuned for rotating leaders. A stable leader also needs a
-deadline that voters can enforce, and that neither an overload nor a Byzantine entry node can trigger against an honest leader. [The manual](../../docs/limits.md) has the rules.
+deadline that voters can enforce, and that neither an overload nor a Byzantine entry node can trigger against an honest leader. [The manual](../../docs/reference/limits.md) has the rules.
 
 Simulated figures are from one seed, with 150 validators in three regions unless stated, 3,000 tx/s from Zipf senders, a capacity of 8,000 tx/s and windows of 6 s.
 Real ones are single runs of 4 validators on a 32-core machine that was shared, at a load average of 45 to 114.

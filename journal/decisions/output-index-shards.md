@@ -75,7 +75,7 @@ The radix sort of a block's records, hashing scripts beside the input lookups, a
 
 ## Results
 
-[The manual](../../docs/output-index.md) has the command and all sizes. At 40 million outputs and a load average of 50 to 100:
+[The manual](../../docs/design/output-index.md) has the command and all sizes. At 40 million outputs and a load average of 50 to 100:
 
 | Measure | Pebble | Shards, same run | Shards alone | Roofline | Goal |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # A stable leader, pipelining and vote collectors
 
-[The manual](../../docs/consensus.md) describes the result. [The pool](inclusion.md) and the deadlines for pins and anchors have their own entries.
+[The manual](../../docs/design/consensus.md) describes the result. [The pool](inclusion.md) and the deadlines for pins and anchors have their own entries.
 
 ## Problem
 

@@ -34,7 +34,7 @@ With real nodes and verified receipts, `pinbench` used 0.49 cores at a mean of 1
 
 ## Runs
 
-4 validators, the generator and the simulator shared 4 cores of a busy 32-core VM, with the dataset of [the one-machine command](../../docs/scenarios.md#a-price-crash-and-slow-machines).
+4 validators, the generator and the simulator shared 4 cores of a busy 32-core VM, with the dataset of [the one-machine command](../../docs/testing/scenarios.md#a-price-crash-and-slow-machines).
 The node had the old transaction path. These figures show that the bounds work, and say little about 150 machines. Every run exercised all ten required checks. No check was violated, except three of liveness with seed 3: see below.
 
 | Run | `rate_scale` | Cores of a validator | `vmstat`, whole VM: runnable; user, system, idle, wait; mean and highest steal |

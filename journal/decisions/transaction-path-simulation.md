@@ -9,7 +9,7 @@ It also passed the pool the node's own certified height as the network's, so no 
 
 ## Decision
 
-The node and the simulation get the path from one constructor, `transactionpath.New`. The checks in `pathcheck` import no part of it. [The manual](../../docs/simulation.md) has their limits, which are our reading of the five properties of [the review](transaction-path-review.md).
+The node and the simulation get the path from one constructor, `transactionpath.New`. The checks in `pathcheck` import no part of it. [The manual](../../docs/testing/simulation.md) has their limits, which are our reading of the five properties of [the review](transaction-path-review.md).
 
 | Option for CPU time | Result |
 |---|---|

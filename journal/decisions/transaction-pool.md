@@ -3,7 +3,7 @@
 ## Problem
 
 The earlier pool judged the load by each validator's stopwatch, with about 100 constants. [The simulation](transaction-path-simulation.md) showed that it violated one of the five properties in 30 of 100 seeds.
-Rules version 4 records in each block whether it is full, so the pool could be rebuilt on that fact. [The manual](../../docs/transactions.md) describes the result, and [the review](transaction-path-review.md) the design that it started from.
+Rules version 4 records in each block whether it is full, so the pool could be rebuilt on that fact. [The manual](../../docs/design/transactions.md) describes the result, and [the review](transaction-path-review.md) the design that it started from.
 
 ## Decision
 

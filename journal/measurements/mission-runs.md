@@ -1,6 +1,6 @@
 # Runs of the mission's faults on one machine
 
-Every run of `scenarios/mission-faults-one-machine.toml` after [the first trial](../bugs/operations/liar-honest-after-network-change.md). [The manual](../../docs/scenarios.md#the-mission-on-one-machine) has the commands.
+Every run of `scenarios/mission-faults-one-machine.toml` after [the first trial](../bugs/operations/liar-honest-after-network-change.md). [The manual](../../docs/testing/scenarios.md#the-mission-on-one-machine) has the commands.
 
 ## Full size and load, 4 validators
 

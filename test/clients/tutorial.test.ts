@@ -7,7 +7,7 @@ import { checkoutDirectory, devnet, runProgram } from "./harness.js";
 
 const codeBlockPattern = /(?:Save this as `(.+)`:\n\n)?```(\w*)\n([^]*?)```/g;
 
-/** Tests the first example of docs/contracts.md in the tutorial's project. */
+/** Tests the first example of docs/build/contracts.md in the tutorial's project. */
 const paymentTest = `
 import {MockExternalChain, installMockExternalChain} from "@pinchain/contracts/src/testing/MockExternalChain.sol";
 
@@ -41,10 +41,10 @@ function formatFileCommand(path: string, content: string): string {
   return `mkdir -p ${dirname(path)}\ncat >${path} <<'END_OF_FILE'\n${content}END_OF_FILE\n`;
 }
 
-it("runs every code block of docs/tutorial.md with only the files of the release archive", async () => {
+it("runs every code block of docs/build/tutorial.md with only the files of the release archive", async () => {
   await runProgram("make", ["dist-files", `DIST_DIRECTORY=${devnet.workingDirectory}`], checkoutDirectory);
   await symlink(join(checkoutDirectory, "bin"), join(devnet.workingDirectory, "bin"));
-  const tutorial = await readFile(join(devnet.workingDirectory, "docs/tutorial.md"), "utf8");
+  const tutorial = await readFile(join(devnet.workingDirectory, "docs/build/tutorial.md"), "utf8");
   let script = "";
   let expectedLastLine;
   for (const [, path, language, content] of tutorial.matchAll(codeBlockPattern)) {
@@ -53,7 +53,7 @@ it("runs every code block of docs/tutorial.md with only the files of the release
     else if (language === "text") expectedLastLine = content.trim();
     else assert.fail(`a code block of language "${language}" is neither a file, a command nor the output`);
   }
-  const contracts = await readFile(join(devnet.workingDirectory, "docs/contracts.md"), "utf8");
+  const contracts = await readFile(join(devnet.workingDirectory, "docs/build/contracts.md"), "utf8");
   const [[, , , paymentExample]] = contracts.matchAll(codeBlockPattern);
   script += `${formatFileCommand("test/IsPaid.t.sol", paymentExample + paymentTest)}forge test --match-contract IsPaidTest >&2\n`;
 

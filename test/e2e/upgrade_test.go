@@ -81,7 +81,7 @@ func (r recordedDevnet) requireReceipts(t *testing.T, node *client.Client) {
 	}
 }
 
-// activateCurrentRules follows "Rolling upgrade" in docs/operations.md, and returns once the rules apply.
+// activateCurrentRules follows "Rolling upgrade" in docs/operate/operations.md, and returns once the rules apply.
 func (d *runningDevnet) activateCurrentRules() {
 	var operators []*operator
 	for index := range 4 {

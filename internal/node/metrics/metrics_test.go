@@ -173,7 +173,7 @@ func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 		require.Contains(t, text, "\npinchain_"+line+"\n")
 	}
 	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
-	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operations.md"} {
+	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operate/operations.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Subset(t, namePattern.FindAllString(text, -1), namePattern.FindAllString(string(content), -1), path)

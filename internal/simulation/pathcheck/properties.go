@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
-// Property is a guarantee of the transaction path. docs/simulation.md states each with its limits.
+// Property is a guarantee of the transaction path. docs/testing/simulation.md states each with its limits.
 type Property int
 
 const (

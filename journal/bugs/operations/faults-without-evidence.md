@@ -21,7 +21,7 @@ Reading the code found two more races. `leader_count` came from a second query, 
 
 ## Fix
 
-No minimum was lowered, and no bound, load, seed or start time changed. A fault changes only if its evidence would be missing: [the manual](../../../docs/scenarios.md#faults-that-lack-evidence) has the rules.
+No minimum was lowered, and no bound, load, seed or start time changed. A fault changes only if its evidence would be missing: [the manual](../../../docs/testing/scenarios.md#faults-that-lack-evidence) has the rules.
 The leaders are selected again until the count agrees, and a status is requested for 4.5 s.
 
 | Reproduction, one run each | Before | After |

@@ -1,4 +1,4 @@
-// Package simplex implements consensus.Engine with the Simplex protocol. docs/consensus.md
+// Package simplex implements consensus.Engine with the Simplex protocol. docs/design/consensus.md
 // describes the protocol, and journal/decisions/simplex.md the measurements behind it.
 //
 // Machine is the whole protocol as a deterministic state machine: events in, effects out, with no

@@ -2,7 +2,7 @@ package simplex
 
 import "slices"
 
-// This file holds the voting rules, on which safety depends. docs/consensus.md has the argument.
+// This file holds the voting rules, on which safety depends. docs/design/consensus.md has the argument.
 
 // pipelineDepth is how many views above getBaseView may have a notarize vote. A restarted validator
 // relies on its peers' value, so a release must not raise it for a running network.

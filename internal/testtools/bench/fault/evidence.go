@@ -12,7 +12,7 @@ import (
 // Evidence holds observed counts by name. The counts of several hosts and validators are summed.
 type Evidence map[string]int
 
-// docs/scenarios.md defines the counts.
+// docs/testing/scenarios.md defines the counts.
 const (
 	unreachableCount    = "unreachable_count"
 	restartedCount      = "restarted_count"
