@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -91,9 +92,8 @@ func indexHistory(ctx context.Context, config Config, directory layout.Directory
 	}
 	validator := supervisor.NewValidator(config.Node, data, directory, topology, 0)
 	validator.Config.GenesisFile = genesisPath
-	if cache, isSet := config.NodeOverrides["cache"]; isSet {
-		validator.Overrides = map[string]any{"cache": cache}
-	}
+	validator.Overrides = maps.Clone(config.NodeOverrides)
+	maps.DeleteFunc(validator.Overrides, func(table string, _ any) bool { return table != "cache" && table != "sync" })
 	if config.Base != nil {
 		// The chain of Base belongs to the complete genesis.
 		if err := errors.Join(config.Base.CopyTo(validator.Config), os.RemoveAll(filepath.Join(validator.Config.DerivedDirectory, chainName))); err != nil {

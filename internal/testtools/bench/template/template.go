@@ -50,7 +50,8 @@ type Config struct {
 	Node                supervisor.Program
 	SimulatorExecutable string
 	Logger              *slog.Logger
-	// NodeOverrides is supervisor.Validator.Overrides. Its table "cache" decides whether the output index gets filters.
+	// NodeOverrides is supervisor.Validator.Overrides. Its table "cache" decides whether the output index gets filters,
+	// and its table "sync" whether the template keeps the bodies of the history.
 	NodeOverrides map[string]any
 	// IsBeforeAbsence omits the last Dataset.Config.AbsenceBlockCount external blocks.
 	IsBeforeAbsence bool

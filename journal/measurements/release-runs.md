@@ -1,0 +1,10 @@
+# The runs for release 0.2.0 on many machines
+
+## Question for the rehearsal
+
+`mission-faults.toml` has not run under rules version 4. One machine cannot cut a validator's power, and has too little disk for the scenario's 20,000 external blocks beside other work.
+Do the power loss, the partition, the return from 20,000 blocks behind, the checker and the replay work at the full data size, and within a VM's 32 GiB of disk?
+That does not depend on the number of validators, so the rehearsal has 16, the fewest with which every fault of the scenario has several members.
+
+A validator on default settings now keeps every external body, which is 36 GB for this dataset. So these runs set `node.sync.retained_blocks` to a million, more than a run produces.
+A validator then keeps all local blocks and the latest 1,024 external bodies, and the replay downloads the others. `pinbench` did not pass that key to the build of its template, and now does.
