@@ -27,7 +27,8 @@ func (h *host) addFollowers(listenAddresses []string, allowedHosts ...string) er
 		if err != nil {
 			return err
 		}
-		follower.Overrides, follower.Config.RPC.AllowedHosts = h.scenario.Node, allowedHosts
+		follower.SetOverrides(h.scenario.ListNodeOverrides(follower.Index)...)
+		follower.Config.RPC.AllowedHosts = allowedHosts
 		h.validators = append(h.validators, follower)
 	}
 	return nil

@@ -124,6 +124,27 @@ func (s *Scenario) validateCoreShares() error {
 	return nil
 }
 
+// ListNodeOverrides returns Node, and then the tables of GroupNode that apply to the node at index, by group name.
+func (s *Scenario) ListNodeOverrides(index int) []map[string]any {
+	tables := []map[string]any{s.Node}
+	for _, name := range slices.Sorted(maps.Keys(s.GroupNode)) {
+		members, _ := s.ListMembers(name) // ReadFile has checked the group.
+		if slices.Contains(members, index) {
+			tables = append(tables, s.GroupNode[name])
+		}
+	}
+	return tables
+}
+
+func (s *Scenario) validateGroupNode() error {
+	for name := range s.GroupNode {
+		if _, err := s.ListMembers(name); err != nil {
+			return fmt.Errorf("group_node: %w", err)
+		}
+	}
+	return nil
+}
+
 // GetReplayValidator returns the index of the validator that replays the chain, if one does.
 func (s *Scenario) GetReplayValidator() (index int, exists bool) {
 	members, _ := s.ListMembers(s.ReplayGroup) // ReadFile has checked the group.

@@ -33,6 +33,8 @@ type Scenario struct {
 	External External `toml:"external"`
 	// Node is merged into the configuration file of every validator.
 	Node map[string]any `toml:"node"`
+	// GroupNode is merged after Node, into the files of the members of each group.
+	GroupNode map[string]map[string]any `toml:"group_node"`
 	// Transport is the scheme of the clients' RPC URLs: "ws" or "http".
 	Transport string `toml:"transport"`
 	// Load and Phases describe MainStream, and Streams the further ones.

@@ -38,6 +38,12 @@ func TestRateScaleAppliesOnceToEveryRateAndBurst(t *testing.T) {
 	require.Equal(t, []int{0, 2}, []int{main.BurstSize, bots.BurstSize})
 }
 
+func TestGroupNodeFollowsNodeOnlyForMembers(t *testing.T) {
+	s := scenariotest.ParseScenario(t, "groups.a = { to = 1 }\nnode.name = 'every'\ngroup_node.a.name = 'member'")
+	require.Equal(t, []map[string]any{{"name": "every"}, {"name": "member"}}, s.ListNodeOverrides(0))
+	require.Equal(t, []map[string]any{{"name": "every"}}, s.ListNodeOverrides(1))
+}
+
 func TestValidatorInTwoGroupsGetsTheLowerCoreShare(t *testing.T) {
 	s := scenariotest.ParseScenario(t, "groups = { a = { to = 2 }, b = { from = 1, to = 3 } }\ncore_shares = { a = 0.5, b = 0.25 }")
 	require.Equal(t, []float64{0.5, 0.25, 0.25, 1}, []float64{s.GetCoreShare(0), s.GetCoreShare(1), s.GetCoreShare(2), s.GetCoreShare(3)})
@@ -59,6 +65,7 @@ func TestInvalidStreamsAreNamed(t *testing.T) {
 		"load.clients.drop_refused=true":          "needs a stream with keys",
 		"rate_scale=0":                            "rate_scale is 0",
 		"core_shares.east=0.5":                    `core_shares: unknown group "east"`,
+		"group_node.east.name='a'":                `group_node: unknown group "east"`,
 		"core_shares.all=2":                       "core_shares.all is 2",
 		`window=[{name="a",peak="b"}]`:            `window "a": peak is "b"`,
 		`window=[{name="a",recovered_p99="-1s"}]`: "recovered_p99 is -1s",

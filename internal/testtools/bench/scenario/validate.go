@@ -88,7 +88,7 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("replay_group %q has no validator", s.ReplayGroup)
 	}
 	_, err := s.ListRegionMembers()
-	return cmp.Or(err, s.validateCoreShares())
+	return cmp.Or(err, s.validateCoreShares(), s.validateGroupNode())
 }
 
 func (d Dataset) validate() error {

@@ -112,6 +112,14 @@ func (v *Validator) AllowFollower(data *dataset.Dataset, index int) {
 	v.Config.Follower.AllowedKeys = append(v.Config.Follower.AllowedKeys, []byte(key))
 }
 
+// SetOverrides merges tables into a new Overrides. A key of a later table replaces that of an earlier one.
+func (v *Validator) SetOverrides(tables ...map[string]any) {
+	v.Overrides = map[string]any{}
+	for _, table := range tables {
+		mergeTables(v.Overrides, table)
+	}
+}
+
 // Start writes the configuration file and launches the process.
 func (v *Validator) Start() error {
 	if err := v.writeConfig(); err != nil {
@@ -201,13 +209,17 @@ func removeEqualValues(table, reference map[string]any) {
 	}
 }
 
+// mergeTables copies the tables of source, so that a later merge into target does not modify them.
 func mergeTables(target, source map[string]any) {
 	for key, value := range source {
-		targetChild, isTargetTable := target[key].(map[string]any)
-		if sourceChild, isSourceTable := value.(map[string]any); isTargetTable && isSourceTable {
+		if sourceChild, isTable := value.(map[string]any); isTable {
+			targetChild, isTargetTable := target[key].(map[string]any)
+			if !isTargetTable {
+				targetChild = map[string]any{}
+			}
 			mergeTables(targetChild, sourceChild)
-		} else {
-			target[key] = value
+			value = targetChild
 		}
+		target[key] = value
 	}
 }

@@ -19,3 +19,11 @@ func TestConfigFileHasOnlyChangedKeysAndOverrides(t *testing.T) {
 	require.NoError(t, configfile.ReadTOML(validator.ConfigPath, &document))
 	require.Equal(t, map[string]any{"name": "first", "rpc": map[string]any{"listen_address": "127.0.0.1:1", "older_key": true}}, document)
 }
+
+func TestLaterOverrideWinsAndSharedTablesStayUnchanged(t *testing.T) {
+	shared := map[string]any{"sync": map[string]any{"route": "replay", "retained_blocks": 0}}
+	var validator Validator
+	validator.SetOverrides(shared, map[string]any{"sync": map[string]any{"retained_blocks": 512}})
+	require.Equal(t, map[string]any{"sync": map[string]any{"route": "replay", "retained_blocks": 512}}, validator.Overrides)
+	require.Equal(t, map[string]any{"sync": map[string]any{"route": "replay", "retained_blocks": 0}}, shared)
+}
