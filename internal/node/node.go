@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the release of this program.
-const Version = "0.1.0"
+const Version = "0.2.0"
 
 // Run runs the validator of config until ctx ends, when it returns nil, or until a local failure.
 //

@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	userAgentName    = "pinchain"
-	userAgentVersion = "0.1.0"
+	userAgentName = "pinchain"
+	// UserAgentVersion is the release of the programs.
+	UserAgentVersion = "0.2.0"
 	// userAgentReservedCharacters delimit the parts of a BIP 14 user agent.
 	userAgentReservedCharacters = "/:()"
 
@@ -107,7 +108,7 @@ func NewSet(config Config) (*Set, error) {
 		return nil, fmt.Errorf("observer name %q contains one of %q", config.Name, userAgentReservedCharacters)
 	}
 	version := wire.MsgVersion{UserAgent: wire.DefaultUserAgent}
-	if err := version.AddUserAgent(userAgentName, userAgentVersion, config.Name); err != nil {
+	if err := version.AddUserAgent(userAgentName, UserAgentVersion, config.Name); err != nil {
 		return nil, fmt.Errorf("observer name %q: %w", config.Name, err)
 	}
 	if config.Dial == nil {

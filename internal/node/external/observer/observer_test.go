@@ -53,7 +53,7 @@ func TestObserverReconnectsAndNamesItself(t *testing.T) {
 	peer := h.fakePeers[0]
 	peer.CloseSockets()
 	h.advanceTip(h.minePaymentBlocks(h.base, 3))
-	require.Equal(t, wire.DefaultUserAgent+"pinchain:0.1.0(validator-3)/", peer.GetUserAgent())
+	require.Equal(t, wire.DefaultUserAgent+"pinchain:0.2.0(validator-3)/", peer.GetUserAgent())
 }
 
 func TestInvalidBlockAndDescendantsAreExcluded(t *testing.T) {
