@@ -3,6 +3,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"os/exec"
@@ -112,12 +113,13 @@ func (d *runningDevnet) stop(signal syscall.Signal) error {
 	return d.command.Wait()
 }
 
-// countLiveChildren does not count a process that has exited but is not reaped yet.
+// countLiveChildren does not count a process that has exited but is not reaped yet. A killed process has the state Z
+// once its main thread has exited, but holds its locks and ports while it has other threads, which ps marks with l.
 func (d *runningDevnet) countLiveChildren() (count int) {
 	for _, pid := range d.childPIDs {
 		state, err := exec.Command("ps", "-o", "stat=", "-p", strconv.Itoa(pid)).Output()
 		require.NotErrorIs(d.t, err, exec.ErrNotFound)
-		if err == nil && !strings.HasPrefix(strings.TrimSpace(string(state)), "Z") {
+		if err == nil && (!bytes.ContainsRune(state, 'Z') || bytes.ContainsRune(state, 'l')) {
 			count++
 		}
 	}
