@@ -18,8 +18,8 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/hosts"
 )
 
-// roleStartDelay is about ten times what the roles need to become ready on two cores.
-const roleStartDelay = 30 * time.Second
+// roleStartDelay is about three times what the roles need to become ready on less than one core.
+const roleStartDelay = 45 * time.Second
 
 // reserveRoleAddresses returns the first addresses of count runs of consecutive free ports.
 func reserveRoleAddresses(t *testing.T, count int) (roleAddresses []string) {
@@ -98,7 +98,8 @@ func (r *roleRun) killRole(role string, offset time.Duration) {
 }
 
 func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
-	run := startRoleRun(t, "--durable-dir", t.TempDir(), "--discard-dataset",
+	// The restarted validator refuses its stock clients until it has caught up. They must retry, to get every receipt.
+	run := startRoleRun(t, "--durable-dir", t.TempDir(), "--discard-dataset", "--set", "load.clients.retry_refused=true",
 		"--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
 		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`)
 	run.killRole("validator-3", 3*time.Second)
