@@ -4,7 +4,7 @@ FORGE = $(CURDIR)/node_modules/@foundry-rs/forge-$(shell go env GOHOSTOS)-$(shel
 VERSION = $(shell sed -n 's/^const Version = "\(.*\)"/\1/p' internal/node/node.go)
 DIST_NAME = pinchain-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build demo dist dist-files test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts sdk test-sdk portal test-portal
+.PHONY: build demo dist dist-files docs test test-long test-consensus test-experiments test-networks lint experiments contracts lint-contracts lint-js test-contracts test-clients test-dashboard test-alerts sdk test-sdk portal test-portal
 
 # With this flag blst selects its instructions at run time. Without it, the programs need a processor with ADX.
 build dist: export CGO_CFLAGS := $(shell go env CGO_CFLAGS) -D__BLST_PORTABLE__
@@ -28,6 +28,11 @@ dist:
 # The tutorial's test runs among these files.
 dist-files: sdk
 	cp -R --parents README.md CHANGELOG.md docs journal deploy scenarios contracts/package.json contracts/src sdk/package.json sdk/dist -t "$(DIST_DIRECTORY)"
+
+# Regenerates the reference pages of the commands and the configuration, and checks every link. `make test` fails if a page is outdated.
+docs:
+	PINCHAIN_UPDATE_REFERENCE=1 go test -count 1 -run '^TestReference' ./cmd/...
+	go test -count 1 ./test/docs
 
 test:
 	go test -race -timeout 30m $$(go list ./... | grep -v /test/)

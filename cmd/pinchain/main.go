@@ -8,14 +8,16 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
-func main() {
+func main() { process.RunCommand(newRootCommand()) }
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:     "pinchain",
 		Version: node.DescribeBuild(),
 		Short:   "A validator network whose contracts read an external proof-of-work chain",
 	}
 	root.AddCommand(subcommands...)
-	process.RunCommand(root)
+	return root
 }
 
 // subcommands is filled by the init function of each subcommand's file.

@@ -19,53 +19,53 @@ import (
 
 // Config is the content of a node's TOML file.
 type Config struct {
-	Name             string     `toml:"name"              comment:"Shown to external peers in the user agent."`
-	GenesisFile      string     `toml:"genesis_file"      comment:"Relative paths start at this file's directory."`
-	KeyFile          string     `toml:"key_file"          comment:"The validator's only secret. Its mode must be 0600."`
-	DataDirectory    string     `toml:"data_directory"    comment:"Votes, payloads, external blocks and the anchor wallet."`
-	DerivedDirectory string     `toml:"derived_directory" comment:"The output index and the EVM state, which the node can recompute."`
+	Name             string     `toml:"name"              comment:"The node's name, which its external peers see in the user agent."`
+	GenesisFile      string     `toml:"genesis_file"      comment:"The network's genesis file. Every relative path starts at the directory of the configuration file."`
+	KeyFile          string     `toml:"key_file"          comment:"The file with the node's only secret. Its mode must be 0600."`
+	DataDirectory    string     `toml:"data_directory"    comment:"Holds the votes, the payloads, the external (Bitcoin) blocks and the anchor wallet."`
+	DerivedDirectory string     `toml:"derived_directory" comment:"Holds the output index, the EVM state and the receipts, which the node can recompute."`
 	LogLevel         slog.Level `toml:"log_level"         comment:"DEBUG, INFO, WARN or ERROR."`
 	LogFormat        string     `toml:"log_format"        comment:"text or json."`
-	MetricsAddress   string     `toml:"metrics_address"   comment:"Serves /metrics, /healthz and /readyz without authentication. Empty serves /metrics on the RPC address."`
-	ProfileAddress   string     `toml:"profile_address"   comment:"Serves /debug/pprof without authentication. Empty disables it."`
+	MetricsAddress   string     `toml:"metrics_address"   comment:"A host:port that serves /metrics, /healthz and /readyz without authentication. If it is empty, the RPC address serves /metrics."`
+	ProfileAddress   string     `toml:"profile_address"   comment:"A host:port that serves /debug/pprof without authentication. If it is empty, the profiler is off."`
 
 	ClockOffset configfile.Duration `toml:"clock_offset" comment:"Added to the system clock for block timestamps. Fault tests use it to skew the clock."`
 
-	Validators PeerConfig         `toml:"validators" comment:"Links for consensus, attestations, checkpoint votes and transactions."`
-	Follower   FollowerConfig     `toml:"follower"`
-	Consensus  ConsensusConfig    `toml:"consensus"`
-	External   ExternalConfig     `toml:"external"`
+	Validators PeerConfig         `toml:"validators" comment:"The connections to the validators, which carry votes, blocks and transactions."`
+	Follower   FollowerConfig     `toml:"follower"   comment:"A follower is a node without a validator key. It downloads blocks from validators that allow it."`
+	Consensus  ConsensusConfig    `toml:"consensus"  comment:"The timing of blocks and leaders."`
+	External   ExternalConfig     `toml:"external"   comment:"The connections to the external chain, which is Bitcoin or a chain in its format."`
 	RPC        RPCConfig          `toml:"rpc"        comment:"JSON-RPC and the dashboard, without authentication."`
-	State      StateConfig        `toml:"state"`
-	Cache      CacheConfig        `toml:"cache"`
+	State      StateConfig        `toml:"state"      comment:"The EVM state of earlier blocks."`
+	Cache      CacheConfig        `toml:"cache"      comment:"Limits of the memory for caches, which grow on demand."`
 	Sync       statesync.Settings `toml:"sync"       comment:"Catching up, and the retention of local history."`
-	Anchor     publisher.Settings `toml:"anchor"     comment:"Checkpoints that this validator publishes on the external chain."`
+	Anchor     publisher.Settings `toml:"anchor"     comment:"An anchor is a Bitcoin transaction with a signed block hash of this network. Validators take turns to publish one."`
 }
 
 // PeerConfig locates this validator and the others.
 type PeerConfig struct {
-	ListenAddress string   `toml:"listen_address" comment:"The host:port on which this node accepts links from its peers."`
+	ListenAddress string   `toml:"listen_address" comment:"The host:port on which this node accepts connections from its peers. A validator requires it."`
 	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. Empty reads peers.json beside the genesis file."`
 	SeedAddresses []string `toml:"seed_addresses" comment:"The host:port of any current validators, for a node that knows only validators that have left."`
 }
 
 // ConsensusConfig configures the consensus engine.
 type ConsensusConfig struct {
-	BlockInterval configfile.Duration `toml:"block_interval" comment:"The time between two proposals below rules version 4, which makes it a limit of the epoch. Use one value on all validators."`
+	BlockInterval configfile.Duration `toml:"block_interval" comment:"The time between two blocks under rules versions 1 to 3. Use one value on all validators. From version 4 on, the epoch's limit applies instead."`
 	TermDuration  configfile.Duration `toml:"term_duration"  comment:"The time after which a working leader is replaced. Use one value on all validators."`
 }
 
 // ExternalConfig configures the observer.
 type ExternalConfig struct {
-	Peers   []string `toml:"peers"   comment:"Trusted full nodes of the external chain. No other address is dialed."`
-	Archive bool     `toml:"archive" comment:"Keep every external block body."`
+	Peers   []string `toml:"peers"   comment:"The host:port of each trusted full node. At least one is required. The node dials no other address on that chain."`
+	Archive bool     `toml:"archive" comment:"Keep every external block, including those of forks. The node then catches up by replay, unless sync.route is 'snapshot'."`
 }
 
 // RPCConfig configures the JSON-RPC server.
 type RPCConfig struct {
 	ListenAddress  string   `toml:"listen_address"  comment:"The host:port of the server."`
-	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept, beside localhost and IP addresses."`
-	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server."`
+	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept besides localhost and IP addresses, or '*' for all. The check stops DNS rebinding."`
+	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server, such as 'https://app.example', or '*' for all."`
 }
 
 // GetLocalURL returns the URL at which this machine reaches the server of a validated configuration.

@@ -22,13 +22,13 @@ const (
 
 // Settings is the [sync] table of a node's configuration.
 type Settings struct {
-	Route             Route  `toml:"route"                comment:"auto selects the faster way to catch up. replay or snapshot selects that one."`
+	Route             Route  `toml:"route"                comment:"How a node that is behind catches up. 'replay' executes every missed block, 'snapshot' downloads a recent state, and 'auto' selects the faster one."`
 	ServeMiBPerSecond uint16 `toml:"serve_mib_per_second" comment:"Upload limit for snapshots, to all peers together. Backfill gets a quarter of it."`
-	RetainedBlocks    uint64 `toml:"retained_blocks"      comment:"Delete older local blocks, receipts and payloads. 0 keeps all, which pinchain replay needs."`
+	RetainedBlocks    uint64 `toml:"retained_blocks"      comment:"The number of recent blocks to keep, at least 512. The node deletes older blocks, receipts and payloads. 0 keeps all, which pinchain replay needs."`
 	// ColdDirectory takes nine tenths of the history off the fast disk. It is off by default because it
 	// needs a second disk; set it on a node that keeps all history. See journal/decisions/history-storage.md.
 	ColdDirectory string              `toml:"cold_directory" comment:"Move old payloads and receipts to files in this existing directory. Empty moves none."`
-	ColdAfter     configfile.Duration `toml:"cold_after"     comment:"The age at which they move."`
+	ColdAfter     configfile.Duration `toml:"cold_after"     comment:"The age at which payloads and receipts move to cold_directory."`
 }
 
 // DefaultSettings lets two validators fill a link of 1 Gbit/s.

@@ -13,13 +13,13 @@ import (
 // BackupDelay; a difference costs duplicate anchors or latency, never safety.
 type Settings struct {
 	// IntervalBlocks is the number of external blocks for each anchor.
-	IntervalBlocks uint32 `toml:"interval_blocks" comment:"External blocks for each anchor. Use one value on all validators."`
+	IntervalBlocks uint32 `toml:"interval_blocks" comment:"The number of external blocks between two anchors. Use one value on all validators."`
 	// BackupDelay is the least time between the turns of consecutive publishers within an interval.
-	BackupDelay configfile.Duration `toml:"backup_delay" comment:"Least time between the turns of backup publishers; slow external blocks raise it. Use one value on all validators."`
+	BackupDelay configfile.Duration `toml:"backup_delay" comment:"The least time before the next validator publishes a missing anchor; slow external blocks raise it. Use one value on all validators."`
 	// MinFeeRate is the lowest fee rate of an anchor, in satoshis per virtual byte.
-	MinFeeRate int64 `toml:"min_fee_rate" comment:"In satoshis per virtual byte."`
+	MinFeeRate int64 `toml:"min_fee_rate" comment:"The lowest fee rate of an anchor, in satoshis per virtual byte."`
 	// MaxFee caps the fee of an anchor, including all its replacements, in satoshis.
-	MaxFee int64 `toml:"max_fee" comment:"Caps the fee of one anchor, in satoshis."`
+	MaxFee int64 `toml:"max_fee" comment:"The highest fee of one anchor, in satoshis."`
 }
 
 // DefaultSettings returns the settings that journal/decisions/lag-and-anchoring.md measures.
