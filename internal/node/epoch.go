@@ -169,10 +169,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		GetProgress: func() (protocol.Height, bool) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},
-		IsQuorumAhead: func() bool {
-			heights := v.readiness.GetHeights()
-			return heights.Quorum > max(heights.Finalized, heights.Executed)
-		},
+		IsQuorumAhead:  v.readiness.IsQuorumAhead,
 		RetainedBlocks: v.config.Sync.RetainedBlocks,
 		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)
@@ -224,10 +221,7 @@ func (v *validator) waitForGenesis(ctx context.Context, e *epoch) error {
 	if e.isFollower() {
 		return nil
 	}
-	return e.clock.WaitForGenesis(ctx, time.UnixMilli(int64(v.network.Timestamp)), func() bool {
-		heights := v.readiness.GetHeights()
-		return max(heights.Finalized, heights.Network, heights.Quorum) > 0
-	})
+	return e.clock.WaitForGenesis(ctx, time.UnixMilli(int64(v.network.Timestamp)), v.readiness.HasChainStarted)
 }
 
 func (v *validator) listEpochServices(e *epoch) serviceTable {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/node/repair"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/platform/process"
@@ -36,26 +37,26 @@ func RunWithHooks(ctx context.Context, config Config, logger *slog.Logger, hooks
 		}
 		defer lock.Close()
 	}
-	repairer := storeRepairer{config: config, logger: logger, isRepaired: make(map[error]bool)}
+	repairer := newRepairer(config, logger)
 	for {
-		err := runValidator(ctx, config, logger, hooks, &repairer)
+		err := runValidator(ctx, config, logger, hooks, repairer)
 		if err == nil {
 			logger.Info("node stopped", "cause", context.Cause(ctx))
 		}
 		if !errors.Is(err, errkind.ErrCorrupt) {
 			return err
 		}
-		if err := repairer.repairStore(ctx, err); err != nil {
+		if err := repairer.RepairStore(ctx, err); err != nil {
 			return err
 		}
 	}
 }
 
-func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks, repairer *storeRepairer) (err error) {
+func runValidator(ctx context.Context, config Config, logger *slog.Logger, hooks Hooks, repairer *repair.Repairer) (err error) {
 	v := &validator{config: config, logger: logger, hooks: hooks, storeMonitor: kvstore.NewMonitor()}
 	defer func() {
-		if errors.Is(err, errkind.ErrCorrupt) && v.payloads != nil && !v.mayHaveHistoryPeers() {
-			repairer.replayError = v.checkSoleReplay(0)
+		if errors.Is(err, errkind.ErrCorrupt) && v.payloads != nil {
+			repairer.InspectHistory(v.getPayloadHistory())
 		}
 		err = errors.Join(err, v.closeStores())
 	}()

@@ -1,22 +1,13 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
-	"github.com/pinchain/pinchain/internal/platform/concurrency"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
-
-const viewRetentionInterval = time.Second
 
 // StateConfig configures the EVM state.
 type StateConfig struct {
@@ -63,36 +54,3 @@ func (c Config) countHistoryBlocks(blockInterval time.Duration) uint64 {
 }
 
 func (v *validator) getHistory() observer.History { return observer.History{Observer: v.observer} }
-
-// retainViews keeps the external views at the pins of all served states.
-func (v *validator) retainViews(ctx context.Context) error {
-	var reorgs []system.Reorg
-	for concurrency.Sleep(ctx, viewRetentionInterval) {
-		var added []system.Reorg
-		oldestPin, err := v.chain.GetOldestStatePin()
-		if err == nil {
-			added, err = v.chain.ListReorgs(v.chain.Head().Load(), uint64(len(reorgs)))
-		}
-		if errors.Is(err, errkind.ErrUnavailable) || errors.Is(err, execution.ErrStatePruned) {
-			continue // The block was pruned or replaced meanwhile.
-		} else if err != nil {
-			return err
-		}
-		reorgs = append(reorgs, added...)
-		laterReorgs := reorgs[min(oldestPin.ReorgCount, uint64(len(reorgs))):]
-		v.getHistory().RetainViews(computeRetainedHeight(oldestPin.Height, laterReorgs, v.network.External.SpentWindow))
-		for _, reorg := range laterReorgs {
-			v.getHistory().RestoreOrphanedView(reorg.OldPinHash)
-		}
-	}
-	return nil
-}
-
-// computeRetainedHeight returns the argument of RetainViews. The index drops a branch that forks more than spentWindow below it.
-func computeRetainedHeight(oldestPinHeight bitcoin.Height, laterReorgs []system.Reorg, spentWindow uint32) bitcoin.Height {
-	height := oldestPinHeight
-	for _, reorg := range laterReorgs {
-		height = min(height, reorg.ForkHeight+bitcoin.Height(spentWindow))
-	}
-	return height
-}

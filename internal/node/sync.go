@@ -22,7 +22,7 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		},
 		Route: settings.Route, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		NeedsEveryBlock: v.config.External.Archive || v.config.State.History == FullHistory, HasConfiguredUpstream: v.config.isFollower(),
-		ExecutePayloads: v.executePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs,
+		ExecutePayloads: v.executor.ExecutePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs,
 	})
 }
 

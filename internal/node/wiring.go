@@ -19,11 +19,13 @@ import (
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/executor"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/node/metrics"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/node/repair"
 	"github.com/pinchain/pinchain/internal/node/rpc"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
@@ -48,6 +50,7 @@ type validator struct {
 	path         *transactionpath.Service
 	payloads     *payloadlog.Log
 	chain        *execution.Chain
+	executor     *executor.Executor
 	endAnchors   *endscan.Gate
 	readiness    *readiness.Monitor
 	peerBlocks   peerblocks.Cache
@@ -117,18 +120,18 @@ func (v *validator) openStores() (err error) {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.observer)
-	v.getHistory().RetainViews(0) // No view expires before retainViews has run.
+	v.getHistory().RetainViews(0) // No view expires before Executor.RetainViews has run.
 
 	executionConfig := v.config.BuildExecutionConfig(v.network, v.getHistory(), v.getLogger("execution"))
 	executionConfig.GetPayloadEntries, executionConfig.ColdDirectory = v.payloads.GetTransactions, v.config.Sync.ColdDirectory
-	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, errDerivedCorrupt)
+	executionConfig.FS = v.storeMonitor.WrapFS(vfs.Default, repair.ErrDerivedCorrupt)
 	v.transactions = executionConfig.Transactions
 	v.chain, err = execution.Open(executionConfig)
 	if err != nil {
 		return err
 	}
 	v.openedStores = append(v.openedStores, v.chain)
-	if err := v.checkSoleValidatorLog(); err != nil {
+	if err := v.getPayloadHistory().CheckLog(v.chain.Head().Load().Height()); err != nil {
 		return err
 	}
 	v.observer.SetExecutedPin(v.chain.DurablePin())
@@ -153,6 +156,10 @@ func (v *validator) openStores() (err error) {
 		GetExecutedHeight:  func() protocol.Height { return v.chain.Head().Load().Height() },
 	})
 	v.metrics = metrics.NewRecorder(v.config.readClock, v.getLogger("metrics"))
+	v.executor = &executor.Executor{
+		Network: v.network, Payloads: v.payloads, Chain: v.chain, Observer: v.getHistory(), Readiness: v.readiness,
+		CheckReadError: v.getPayloadHistory().CheckColdRead, ObserveExecuted: v.metrics.ObserveExecuted,
+	}
 	return nil
 }
 

@@ -116,6 +116,18 @@ func (m *Monitor) GetHeights() Heights {
 	return m.readHeights()
 }
 
+// IsQuorumAhead reports whether q validators have executed a block that this node has neither finalized nor executed.
+func (m *Monitor) IsQuorumAhead() bool {
+	heights := m.GetHeights()
+	return heights.Quorum > max(heights.Finalized, heights.Executed)
+}
+
+// HasChainStarted reports whether this node knows of a block after the genesis.
+func (m *Monitor) HasChainStarted() bool {
+	heights := m.GetHeights()
+	return max(heights.Finalized, heights.Network, heights.Quorum) > 0
+}
+
 func (m *Monitor) readHeights() Heights {
 	return Heights{
 		Executed: m.config.GetExecutedHeight(), Finalized: m.config.GetFinalizedHeight(),
