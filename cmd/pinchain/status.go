@@ -75,7 +75,9 @@ func fetchStatus(ctx context.Context, url string) (status pinapi.NodeStatus, hea
 	if err == nil {
 		defer connection.Close()
 		err = connection.CallContext(ctx, &status, "pin_getStatus")
-		_ = connection.CallContext(ctx, &health, "pin_getExternalHealth") // A node of release 0.1.0 lacks the method.
+	}
+	if err == nil {
+		err = connection.CallContext(ctx, &health, "pin_getExternalHealth")
 	}
 	if err != nil {
 		return status, health, fmt.Errorf("no status from %s (is the node running? see --rpc and --config): %w", url, err)
@@ -137,9 +139,7 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 		}
 	}
 	printRow("Network", "chain ID %d, genesis hash %s", status.ChainID, status.GenesisHash)
-	if status.RulesVersion > 0 { // A node of release 0.1.0 reports no epoch.
-		printRow("Epoch", "%d, rules version %d, quorum %d of %d", status.Epoch, status.RulesVersion, status.Quorum, status.ValidatorCount)
-	}
+	printRow("Epoch", "%d, rules version %d, quorum %d of %d", status.Epoch, status.RulesVersion, status.Quorum, status.ValidatorCount)
 	if status.RulesVersion < status.MaxRulesVersion {
 		printRow("Outdated rules", "version %d has known bugs; activate the fixes with `pinchain network propose FILE --rules-version %d`", status.RulesVersion, status.MaxRulesVersion)
 	}

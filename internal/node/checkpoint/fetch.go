@@ -7,6 +7,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -98,7 +99,7 @@ func (t *Tracker) isRetiredForgery(checkpoint protocol.Checkpoint) bool {
 
 // decodeCertificate accepts only a valid certificate for one of heights.
 func decodeCertificate(epochs *protocol.Epochs, reply []byte, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
-	decoded, err := decodeMessage[protocol.CertifiedCheckpoint](reply)
+	decoded, err := peerpoll.DecodeMessage[protocol.CertifiedCheckpoint](reply)
 	if err != nil {
 		return decoded, err
 	}

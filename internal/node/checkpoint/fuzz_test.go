@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
@@ -22,7 +23,7 @@ func FuzzMessageCost(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_ = costtest.Check(t, len(message), func() error {
-			_, voteErr := decodeMessage[Message](message)
+			_, voteErr := peerpoll.DecodeMessage[Message](message)
 			_, err := decodeCertificate(fixture.Network.Epochs, message, gaps.Range{First: 1, Last: math.MaxUint64})
 			return errors.Join(voteErr, err)
 		})

@@ -1,23 +1,14 @@
 package checkpoint
 
 import (
-	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
-	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxMessageBytes bounds every message, request and reply of this package.
 const maxMessageBytes = 512
-
-func decodeMessage[Message any](encoding []byte) (message Message, err error) {
-	if err := rlp.DecodeBytes(encoding, &message); err != nil {
-		return message, errkind.Invalidf("decode %T: %w", message, err)
-	}
-	return message, nil
-}
 
 // peerLimiters has a rate limit for each validator and follower, by index.
 type peerLimiters []*rate.Limiter

@@ -7,15 +7,11 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
-
-type receivedVote struct {
-	signer quorum.ValidatorIndex
-	vote   Vote
-}
 
 // linkTimeout bounds the download of headers for one vote, which the requester awaits for fetchTimeout. The next request continues it.
 const linkTimeout = fetchTimeout * 2 / 3
@@ -52,45 +48,33 @@ func (t *Tracker) CertifyAncestor(height protocol.Height) (certified protocol.Ce
 }
 
 func (t *Tracker) collectVotes(ctx context.Context, height protocol.Height) (protocol.CertifiedCheckpoint, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	peers, set := t.config.Mesh.ListConnectedPeers(), t.config.Network.ValidatorSet
-	replies, replyCount := make(chan receivedVote, len(peers)+1), len(peers)
-	for _, peer := range peers {
-		go func() { replies <- receivedVote{peer, t.requestVote(ctx, peer, height)} }()
+	replies := peerpoll.PollPeersWithTimeout[Vote](ctx, fetchTimeout, t.config.Logger, t.signatureService, t.config.Mesh.ListConnectedPeers(),
+		func(quorum.ValidatorIndex) any { return height })
+	set := t.config.Network.ValidatorSet
+	votes := quorum.NewPool[protocol.BlockClaim](set, 1)
+	addVote := func(signer quorum.ValidatorIndex, vote Vote) (_ protocol.CertifiedCheckpoint, isCertified bool) {
+		claim := protocol.BlockClaim{Checkpoint: vote.Checkpoint, IsAncestor: height < t.config.Network.GetFirstHeight()}
+		if vote.Checkpoint.Height != height || !votes.AddVote(claim, signer, vote.Signature) {
+			return protocol.CertifiedCheckpoint{}, false
+		}
+		certificate, isCertified := votes.Certify(claim, set.WeakQuorum())
+		return protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}, isCertified
 	}
 	if t.config.Signer != nil {
 		if vote, err := t.signCertifiedBlock(height); err == nil {
-			replies <- receivedVote{t.config.Signer.Index(), vote}
-			replyCount++
+			if certified, isCertified := addVote(t.config.Signer.Index(), vote); isCertified {
+				return certified, nil
+			}
 		}
 	}
-	votes := quorum.NewPool[protocol.BlockClaim](set, 1)
-	for range replyCount {
-		reply := <-replies
-		checkpoint := reply.vote.Checkpoint
-		claim := protocol.BlockClaim{Checkpoint: checkpoint, IsAncestor: height < t.config.Network.GetFirstHeight()}
-		if checkpoint.Height != height || !votes.AddVote(claim, reply.signer, reply.vote.Signature) {
-			continue
-		}
-		if certificate, isCertified := votes.Certify(claim, set.WeakQuorum()); isCertified {
-			return protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: certificate}, nil
+	for peer, vote := range replies {
+		if certified, isCertified := addVote(peer, vote); isCertified {
+			return certified, nil
 		}
 	}
 	return protocol.CertifiedCheckpoint{}, errkind.Unavailablef("no peer has a certificate near block %d, and fewer than %d validators signed it again", height, set.WeakQuorum())
-}
-
-// requestVote returns the zero Vote for a peer that fails.
-func (t *Tracker) requestVote(ctx context.Context, peer quorum.ValidatorIndex, height protocol.Height) (vote Vote) {
-	reply, err := t.signatureService.Request(ctx, peer, protocol.MustEncodeRLP(height))
-	if err == nil {
-		vote, err = decodeMessage[Vote](reply)
-	}
-	if err != nil {
-		t.config.Logger.Debug("request for a checkpoint vote failed", "peer", peer, "height", height, "error", err)
-		return Vote{}
-	}
-	return vote
 }
 
 func (t *Tracker) serveVote(from quorum.ValidatorIndex, height protocol.Height) (any, error) {

@@ -130,9 +130,10 @@ func (s *Service) discoverEpochs(ctx context.Context) {
 	var (
 		exchanges sync.WaitGroup
 		remaining []string
+		backoff   concurrency.Backoff
 	)
 	defer exchanges.Wait()
-	for interval := minDiscoveryInterval; concurrency.Sleep(ctx, interval); interval = min(2*interval, maxDiscoveryInterval) {
+	for concurrency.Sleep(ctx, backoff.NextDelay(minDiscoveryInterval, maxDiscoveryInterval)) {
 		if !s.mayLackEnd() {
 			continue
 		}
@@ -165,15 +166,14 @@ func (s *Service) runExchangeWithBackoff(ctx context.Context, address string) {
 		s.config.Logger.Debug("cannot compare epochs with a node", "address", address, "error", err)
 	}
 	if !errors.Is(err, p2p.ErrUnanswered) {
-		s.pauseByAddress.Delete(address)
+		s.backoffByAddress.Delete(address)
 		return
 	}
-	pause := minExchangePause
-	if previous, exists := s.pauseByAddress.Load(address); exists {
-		pause = min(2*previous.(time.Duration), maxExchangePause)
-	}
-	s.pauseByAddress.Store(address, pause)
-	concurrency.Sleep(ctx, pause/2+rand.N(pause/2))
+	stored, _ := s.backoffByAddress.Load(address)
+	backoff, _ := stored.(concurrency.Backoff)
+	pause := backoff.NextDelay(minExchangePause, maxExchangePause)
+	s.backoffByAddress.Store(address, backoff)
+	concurrency.SleepWithJitter(ctx, pause)
 }
 
 func (s *Service) listUnconnectedAddresses() (addresses []string) {

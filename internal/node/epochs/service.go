@@ -75,8 +75,8 @@ type Service struct {
 	offeredEnds   *rate.Limiter
 	// openExchanges has a key for the address of each open exchange of startExchanges.
 	openExchanges sync.Map
-	// pauseByAddress has a time.Duration for each address whose last exchange was unanswered.
-	pauseByAddress sync.Map
+	// backoffByAddress has a concurrency.Backoff for each address whose last exchange was unanswered.
+	backoffByAddress sync.Map
 	// isLaterEpochClaimed is set by an unauthenticated public request from a later epoch.
 	isLaterEpochClaimed atomic.Bool
 	// notices has an element for each validator's first claim that the epoch has ended.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -43,7 +42,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 		}
 		if err != nil {
 			m.config.Logger.Warn("cannot accept a validator connection", "error", err)
-			waitWithJitter(ctx, maxRetryDelay)
+			concurrency.SleepWithJitter(ctx, maxRetryDelay)
 			continue
 		}
 		host := parseHost(socket.RemoteAddr().String())
@@ -98,7 +97,7 @@ func (m *Mesh) authenticateInbound(ctx context.Context, connection *tls.Conn) (q
 
 // maintainLink dials peer whenever lane has no link, with exponential backoff.
 func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
-	backoff := dialBackoff{delay: minRetryDelay}
+	var backoff dialBackoff
 	for {
 		connection := m.dialUntilConnected(ctx, peer, lane, &backoff)
 		if connection == nil {
@@ -107,7 +106,7 @@ func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 		connectedAt := time.Now()
 		m.runLink(ctx, peer, lane, connection, nil)
 		if time.Since(connectedAt) > maxRetryDelay {
-			backoff = dialBackoff{delay: minRetryDelay}
+			backoff = dialBackoff{}
 		}
 		backoff.waitForRetry(ctx)
 	}
@@ -115,13 +114,15 @@ func (m *Mesh) maintainLink(ctx context.Context, peer *peer, lane lane) {
 
 // dialBackoff is the state of a lane since its last stable link.
 type dialBackoff struct {
-	delay     time.Duration
+	backoff concurrency.Backoff
+	// lastDelay is that of the last waitForRetry, before jitter.
+	lastDelay time.Duration
 	hasWarned bool
 }
 
 func (b *dialBackoff) waitForRetry(ctx context.Context) {
-	waitWithJitter(ctx, b.delay)
-	b.delay = min(2*b.delay, maxRetryDelay)
+	b.lastDelay = b.backoff.NextDelay(minRetryDelay, maxRetryDelay)
+	concurrency.SleepWithJitter(ctx, b.lastDelay)
 }
 
 // dialUntilConnected returns nil if ctx ends or the mesh is retired first. Both lanes have one address, so only one
@@ -134,7 +135,7 @@ func (m *Mesh) dialUntilConnected(ctx context.Context, peer *peer, lane lane, ba
 		}
 		// A peer that is down is normal, as is one that enters an epoch a moment later. Repeated failed handshakes suggest a wrong configuration.
 		level := slog.LevelDebug
-		if errors.Is(err, errHandshake) && !backoff.hasWarned && backoff.delay > maxRetryDelay/2 {
+		if errors.Is(err, errHandshake) && !backoff.hasWarned && backoff.lastDelay > maxRetryDelay/4 {
 			level, backoff.hasWarned = slog.LevelWarn, true
 		}
 		m.config.Logger.Log(ctx, level, "cannot connect to a validator", "peer", peer.index, "lane", lane, "error", truncateError(err))
@@ -170,11 +171,6 @@ func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane l
 		return nil, ctx.Err()
 	}
 	return connection, nil
-}
-
-// waitWithJitter waits for between half of delay and delay, or until ctx ends.
-func waitWithJitter(ctx context.Context, delay time.Duration) {
-	concurrency.Sleep(ctx, delay/2+rand.N(delay/2))
 }
 
 // timeoutConn fails any single read or write that takes longer than timeout. TLS writes one

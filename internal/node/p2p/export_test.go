@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -26,7 +27,7 @@ func (m *Mesh) DialLanes(ctx context.Context, to quorum.ValidatorIndex) (connect
 	for lane := range laneCount {
 		connection, err := m.dialPeer(ctx, to, lane)
 		for errors.Is(err, syscall.ECONNREFUSED) {
-			waitWithJitter(ctx, minRetryDelay) // The listener is still starting.
+			concurrency.SleepWithJitter(ctx, minRetryDelay) // The listener is still starting.
 			connection, err = m.dialPeer(ctx, to, lane)
 		}
 		if err != nil {

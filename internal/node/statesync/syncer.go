@@ -22,8 +22,8 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/node/statesync/history"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"

@@ -1,4 +1,4 @@
-// Package concurrency provides a sleep, a polling loop, a queue consumer and a parallel loop that end with a context.
+// Package concurrency provides a retry backoff, and sleeps, a polling loop, a queue consumer and a parallel loop that end with a context.
 package concurrency
 
 import (

@@ -60,3 +60,20 @@ func TestRunParallelSkipsTasksAfterAnError(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.Equal(t, 1, callCount)
 }
+
+func TestBackoffDoublesFromTheMinimumToTheMaximum(t *testing.T) {
+	var backoff concurrency.Backoff
+	for _, expected := range []time.Duration{2, 4, 8, 11, 11} {
+		require.Equal(t, expected*time.Second, backoff.NextDelay(2*time.Second, 11*time.Second))
+	}
+}
+
+func TestSleepWithJitterTakesAtLeastHalfOfTheDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for range 100 {
+			startTime := time.Now()
+			require.True(t, concurrency.SleepWithJitter(t.Context(), time.Minute))
+			require.InDelta(t, 45, time.Since(startTime).Seconds(), 15)
+		}
+	})
+}

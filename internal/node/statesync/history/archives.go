@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 

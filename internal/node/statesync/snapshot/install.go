@@ -13,7 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 )

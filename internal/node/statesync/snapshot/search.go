@@ -13,7 +13,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/gaps"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"

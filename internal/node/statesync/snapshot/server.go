@@ -17,7 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"

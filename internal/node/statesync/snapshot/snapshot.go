@@ -26,8 +26,8 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/peerfetch"
+	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/node/readiness"
-	"github.com/pinchain/pinchain/internal/node/statesync/peerpoll"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )

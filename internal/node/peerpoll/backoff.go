@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 // Backoff schedules the retries of a fetch. Its zero value is due.
 type Backoff struct {
-	interval  time.Duration
+	backoff   concurrency.Backoff
 	retryTime time.Time
 	peerCount int
 }
@@ -31,7 +32,7 @@ func (b *Backoff) IsDue() bool { return !time.Now().Before(b.retryTime) }
 
 // RecordFailure doubles the pause within these limits, and returns it.
 func (b *Backoff) RecordFailure(minInterval, maxInterval time.Duration) time.Duration {
-	b.interval = min(max(2*b.interval, minInterval), maxInterval)
-	b.retryTime = time.Now().Add(b.interval)
-	return b.interval
+	interval := b.backoff.NextDelay(minInterval, maxInterval)
+	b.retryTime = time.Now().Add(interval)
+	return interval
 }
