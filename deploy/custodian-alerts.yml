@@ -30,7 +30,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The contract lacks the fixes of this program's version. Run `pinchain lend upgrade`.
-          runbook: docs/lend/dolmen-lend.md#contract-versions
+          runbook: docs/lend/upgrade.md
 
       - alert: CustodianPayoutsOverdue
         expr: max_over_time(pinchain_custodian_overdue_payouts[5m]) > 0
