@@ -112,6 +112,20 @@ func (b Blocks) AdvanceNonce(sender common.Address, nonce uint64) (_ uint64, isK
 	return nonce, true
 }
 
+// FindLastNonceChange returns the last height at which the nonce of sender may change, given that before b, or 0 if there is none.
+func (b Blocks) FindLastNonceChange(sender common.Address, nonce uint64) (height protocol.Height) {
+	for index, block := range b {
+		nextNonce, isKnown := b[index:index+1].AdvanceNonce(sender, nonce)
+		if !isKnown {
+			return b.GetLast().Height()
+		}
+		if nextNonce != nonce {
+			height, nonce = block.Height(), nextNonce
+		}
+	}
+	return height
+}
+
 func (b Blocks) countBytes() (byteCount int) {
 	for _, block := range b {
 		byteCount += block.byteCount

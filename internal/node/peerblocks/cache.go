@@ -26,10 +26,12 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
+// MaxLag bounds the age of a slow validator's advice. A node that is further behind than MaxLag, maxBlocks or maxBytes
+// fetches nothing, and so refuses its clients.
+const MaxLag = 20 * time.Second
+
 const (
-	// A node that is further behind than maxLag, maxBlocks or maxBytes fetches nothing, and so refuses its clients. maxLag bounds the
-	// age of its advice. maxBlocks is below the number of certificates that checkpoint.Certifier keeps for unexecuted blocks.
-	maxLag    = 20 * time.Second
+	// maxBlocks is below the number of certificates that checkpoint.Certifier keeps for unexecuted blocks.
 	maxBlocks = 200
 	maxBytes  = 256 << 20
 	// demandLifetime is the time after a client's request for which blocks are fetched.
@@ -91,7 +93,7 @@ func (c *Cache) Run(ctx context.Context, source Source) error {
 		latest, latestChanged := source.NetworkCertified.Watch()
 		blocks := c.dropBlocks(own.Height)
 		missing := gaps.Range{First: own.Height + protocol.Height(len(blocks)) + 1, Last: latest.Height}
-		if !missing.IsEmpty() && latest.Height-own.Height <= min(source.Readiness.CountBlocks(maxLag), maxBlocks) &&
+		if !missing.IsEmpty() && latest.Height-own.Height <= min(source.Readiness.CountBlocks(MaxLag), maxBlocks) &&
 			!time.Now().Before(retryTime) && c.hasDemandWithin(demandLifetime) && source.Readiness.HasFallenBehind() {
 			fetched, err := source.fetchCertified(ctx, missing.First, latest, maxBytes-blocks.countBytes())
 			switch {
@@ -99,7 +101,7 @@ func (c *Cache) Run(ctx context.Context, source Source) error {
 				c.blocks.Store(slices.Concat(blocks, fetched))
 				source.Readiness.RecordFetched(latest.Height)
 			case errors.Is(err, errTooLarge): // Each repetition would discard as much.
-				retryTime = time.Now().Add(maxLag)
+				retryTime = time.Now().Add(MaxLag)
 			case ctx.Err() == nil && !errors.Is(err, errkind.ErrUnavailable):
 				return err
 			}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -54,7 +55,48 @@ func (s *Server) serveFetched(ctx context.Context, needsLatest bool, read fetche
 	if err != nil || !needsExecution {
 		return result, err
 	}
-	return s.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) { return read(ctx, chain, nil) })
+	// The fetched blocks confirm the request, so it needs no lease once the node has executed them.
+	return s.admitRequest(readiness.AcceptFetchedBlocks(ctx), func(ctx context.Context) (any, error) {
+		if err := s.confirmLatest(ctx); err != nil {
+			return nil, err
+		}
+		if last := s.config.PeerBlocks.Load().GetLast(); last != nil {
+			if err := s.waitForState(ctx, last.Height()); err != nil {
+				return nil, err
+			}
+		}
+		return s.readChain(ctx, false, func(ctx context.Context, chain snapshot) (any, error) { return read(ctx, chain, nil) })
+	})
+}
+
+// waitForState returns nil once the node has executed and certified the fetched block at height.
+func (s *Server) waitForState(ctx context.Context, height protocol.Height) error {
+	waitCtx, cancel := context.WithTimeout(ctx, peerblocks.MaxLag)
+	defer cancel()
+	if s.certifiedWaiters.waitForHeight(waitCtx, height) == nil {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), errkind.Unavailablef("the request needs the state of block %d, which this node has not executed within %v", height, peerblocks.MaxLag))
+}
+
+// waitForSender must precede a gas estimate for sender. It returns once the node has executed the transactions of sender that the fetched
+// blocks have now. An earlier state may lack a contract that sender has deployed or a slot that it has cleared, and then gives too little gas.
+func (s *Server) waitForSender(ctx context.Context, sender common.Address) error {
+	if len(s.config.PeerBlocks.Load()) == 0 {
+		return nil
+	}
+	var height protocol.Height
+	_, err := s.serveFetched(ctx, false, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		return bindState(pinapi.AtHeight(uint64(chain.latest)), func(_ context.Context, state *execution.State) (any, error) {
+			nonce, err := state.GetNonce(sender)
+			height = fetched.FindLastNonceChange(sender, nonce)
+			return nil, err
+		})(ctx, chain)
+	})
+	if err == nil {
+		_, err = s.admitRequest(ctx, func(ctx context.Context) (any, error) { return nil, s.waitForState(ctx, height) })
+	}
+	return err
 }
 
 // serveAdvice serves a suggestion, for which the node's latest block is recent enough. A failure is no suggestion:

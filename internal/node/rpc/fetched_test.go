@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,18 +77,23 @@ func (n *slowNode) followPeer() {
 	require.Eventually(n.t, func() bool { return n.fetchedHeight.Load() == latest.Height }, testTimeout, pollInterval)
 }
 
-// catchUp executes and certifies every block of the peer.
-func (n *slowNode) catchUp() {
+// executePeerBlocks executes and certifies every block of the peer.
+func (n *slowNode) executePeerBlocks() {
 	for height := n.Chain.Head().Load().Height() + 1; height <= n.peer.certified.Load().Height; height++ {
 		n.certifyBlock(n.executePayload(&mustSucceed(n.peer.getPayload(height))(n.t).Payload))
 	}
+}
+
+// catchUp is executePeerBlocks, and also renews the lease.
+func (n *slowNode) catchUp() {
+	n.executePeerBlocks()
 	n.currentError.Store(nil)
 	n.waitForConfirmation.Store(nil)
 }
 
 func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
 	node := startSlowNode(t)
-	peer, sender := node.peer, node.Accounts[0].Address
+	peer, sender, idleSender := node.peer, node.Accounts[0].Address, node.Accounts[3].Address
 	register := peer.deployRegister()
 	logging := peer.commitBlock(peer.signCall(1, register, encodeSet(1)), peer.signCall(0, register, encodeSet(2))).Transactions()[1]
 	peer.commitBlock(peer.signTransfer(2))
@@ -101,9 +107,10 @@ func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
 			{"eth_getTransactionReceipt", logging.Hash()},
 			{"eth_getTransactionReceipt", common.Hash{1}},
 			{"pin_getReceiptProof", common.Hash{1}},
-			{"eth_fillTransaction", jsonObject{"from": sender, "to": sender}},
-			{"eth_fillTransaction", jsonObject{"from": node.Accounts[1].Address, "to": sender}},
-			{"eth_estimateGas", jsonObject{"from": sender, "to": sender}},
+			{"eth_fillTransaction", jsonObject{"from": sender, "to": sender, "gas": "0x5208"}},
+			{"eth_fillTransaction", jsonObject{"from": node.Accounts[1].Address, "to": sender, "gas": "0x5208"}},
+			{"eth_fillTransaction", jsonObject{"from": idleSender, "to": sender}},
+			{"eth_estimateGas", jsonObject{"from": idleSender, "to": sender}},
 			{"eth_gasPrice"},
 			{"eth_maxPriorityFeePerGas"},
 		} {
@@ -119,34 +126,68 @@ func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
 	compareAnswers()
 }
 
-func TestSlowNodeAnswersNothingThatNeedsTheLatestState(t *testing.T) {
+func TestSlowNodeRefusesReadsOfTheLatestState(t *testing.T) {
 	node := startSlowNode(t)
-	peer, sender, delegating := node.peer, node.Accounts[0].Address, node.Accounts[3].Address
-	user := crypto.PubkeyToAddress(mustSucceed(crypto.GenerateKey())(t).PublicKey)
-	register := peer.deployRegister()
+	register := node.peer.deployRegister()
 	node.followPeer()
-	// The authorization below would make this wait too.
-	require.True(t, client.IsSyncing(getError(node.client.PendingNonceAt(t.Context(), *register))), "the nonce of a new contract")
-	peer.commitBlock(peer.signPayment(peer.Accounts[1], user, 1, 1))
-	authorization := mustSucceed(types.SignSetCode(node.Accounts[3].Key, types.SetCodeAuthorization{Address: *register}))(t)
-	delegation := mustSucceed(peer.fillTransaction(jsonObject{"to": sender, "authorizationList": []any{authorization}}))(t)
-	peer.commitBlock(mustSucceed(types.SignTx(delegation, peer.client.Verifier().Signer(), node.Accounts[0].Key))(t))
-	require.EqualValues(t, 1, mustSucceed(peer.GetHeadState().GetNonce(delegating))(t))
-	node.followPeer()
-
 	for name, call := range map[string][]any{
-		"a balance":                      {"eth_getBalance", user},
+		"a balance":                      {"eth_getBalance", node.Accounts[0].Address},
 		"a fee history":                  {"eth_feeHistory", 1, "latest"},
 		"a call":                         {"eth_call", jsonObject{"to": register}},
 		"the state at a fetched height":  {"eth_getCode", register, hexutil.Uint64(node.fetchedHeight.Load())},
-		"the nonce of an authority":      {"eth_fillTransaction", jsonObject{"from": delegating, "to": sender}},
-		"an estimate that fails here":    {"eth_estimateGas", jsonObject{"from": user, "to": sender, "value": "0x1"}},
-		"a filled estimate that fails":   {"eth_fillTransaction", jsonObject{"from": user, "to": sender, "value": "0x1", "nonce": "0x0"}},
 		"the senders of a fetched block": {"eth_getBlockByNumber", "latest", true},
 	} {
 		result, err := node.callMethod(call[0].(string), call[1:]...)
 		require.True(t, client.IsSyncing(err), "%s: result %v and error %v", name, result, err)
 	}
+}
+
+func TestSlowNodeExecutesTheFetchedBlocksOnWhichAWalletCallDependsBeforeItAnswers(t *testing.T) {
+	callRegister := func(peer *testNode) jsonObject {
+		return jsonObject{"from": peer.Accounts[0].Address, "to": peer.deployRegister(), "data": hexutil.Bytes(encodeSet(1))}
+	}
+	payFromNewAccount := func(peer *testNode) jsonObject {
+		user := crypto.PubkeyToAddress(mustSucceed(crypto.GenerateKey())(t).PublicKey)
+		peer.commitBlock(peer.signPayment(peer.Accounts[1], user, 1e18, 1))
+		return jsonObject{"from": user, "to": peer.Accounts[0].Address, "value": "0x1", "nonce": "0x0"}
+	}
+	// Each function commits the blocks on which the call that it returns depends.
+	for name, prepareCall := range map[string]func(peer *testNode) []any{
+		"an estimate after the sender's deployment": func(peer *testNode) []any { return []any{"eth_estimateGas", callRegister(peer)} },
+		"a filled estimate after that":              func(peer *testNode) []any { return []any{"eth_fillTransaction", callRegister(peer)} },
+		"an estimate that fails on the old state":   func(peer *testNode) []any { return []any{"eth_estimateGas", payFromNewAccount(peer)} },
+		"a filled estimate that does":               func(peer *testNode) []any { return []any{"eth_fillTransaction", payFromNewAccount(peer)} },
+		"the nonce of a new contract":               func(peer *testNode) []any { return []any{"eth_getTransactionCount", peer.deployRegister(), "pending"} },
+		"the nonce of an authority": func(peer *testNode) []any {
+			authority, sender := peer.Accounts[3], peer.Accounts[0]
+			authorization := mustSucceed(types.SignSetCode(authority.Key, types.SetCodeAuthorization{Address: *peer.deployRegister()}))(peer.t)
+			delegation := mustSucceed(peer.fillTransaction(jsonObject{"to": sender.Address, "authorizationList": []any{authorization}}))(peer.t)
+			peer.commitBlock(mustSucceed(types.SignTx(delegation, peer.client.Verifier().Signer(), sender.Key))(peer.t))
+			require.EqualValues(peer.t, 1, mustSucceed(peer.GetHeadState().GetNonce(authority.Address))(peer.t))
+			return []any{"eth_fillTransaction", jsonObject{"from": authority.Address, "to": sender.Address, "gas": "0x5208"}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := startSlowNode(t)
+			call := prepareCall(node.peer)
+			node.followPeer()
+			var hasReturned atomic.Bool
+			waitForResult := startCall(func() (any, error) {
+				defer hasReturned.Store(true)
+				return node.callMethod(call[0].(string), call[1:]...)
+			})
+			require.Eventually(t, func() bool { return hasReturned.Load() || node.hasHeightWaiter() }, testTimeout, pollInterval)
+			node.executePeerBlocks()
+			require.Equal(t, mustSucceed(node.peer.callMethod(call[0].(string), call[1:]...))(t), mustSucceed(waitForResult())(t))
+		})
+	}
+}
+
+func (n *slowNode) hasHeightWaiter() bool {
+	waiters := n.server.certifiedWaiters
+	waiters.mutex.Lock()
+	defer waiters.mutex.Unlock()
+	return len(waiters.reachedByHeight) > 0
 }
 
 func TestSlowNodeAcceptsSendsAndReturnsTheirReceiptsBeforeItExecutes(t *testing.T) {

@@ -41,6 +41,11 @@ func (api ethAPI) FillTransaction(ctx context.Context, arguments fillArguments) 
 	if err != nil {
 		return nil, err
 	}
+	if arguments.Gas == nil {
+		if err := s.waitForSender(ctx, message.From); err != nil {
+			return nil, err
+		}
+	}
 	return s.serveFetched(ctx, arguments.Nonce == nil, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
 		mayBeStale := chain.isUnconfirmed || len(fetched) > 0
 		chain.isUnconfirmed = false

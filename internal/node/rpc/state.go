@@ -186,6 +186,11 @@ func (api ethAPI) Call(ctx context.Context, arguments callArguments, id *pinapi.
 
 // EstimateGas implements eth_estimateGas.
 func (api ethAPI) EstimateGas(ctx context.Context, arguments callArguments, id *pinapi.BlockID, overrides *stateOverrides) (json.RawMessage, error) {
+	if arguments.From != nil && isBlockTag(getOrZero(id)) {
+		if err := api.server.waitForSender(ctx, *arguments.From); err != nil {
+			return nil, err
+		}
+	}
 	estimate := bindSimulation(api.server, arguments, overrides, (*execution.State).EstimateGas, func(gas uint64) any { return hexutil.Uint64(gas) })
 	return api.server.serveAdvice(ctx, getOrZero(id), bindState(getOrZero(id), estimate))
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // heightWaiters has one channel for each awaited height, so a new certificate wakes only the
-// requests whose blocks it covers. Callers wait only for executed heights, which bounds its size.
+// requests whose blocks it covers. Callers wait only for executed or fetched heights, which bounds its size.
 type heightWaiters struct {
 	mutex           sync.Mutex
 	height          protocol.Height
