@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/execution"
 )
 
 // eventOmittingNode hides the logs of one event.
@@ -51,6 +52,46 @@ func TestExportEntersInterestAndRefusesAnIncompleteLedger(t *testing.T) {
 	}
 	f.PruneHistory()
 	f.requireError("export", "needs nodes that have the logs of all blocks")
+}
+
+// rebasedNode presents the state at genesisHeight as its genesis state, or has pruned that.
+type rebasedNode struct {
+	lend.Node
+	genesisHeight *big.Int
+	isPruned      bool
+}
+
+func (n rebasedNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	logs, err := n.Node.FilterLogs(ctx, query)
+	return slices.DeleteFunc(logs, func(log types.Log) bool { return log.BlockNumber <= n.genesisHeight.Uint64() }), err
+}
+
+func (n rebasedNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	if height != nil && height.Sign() == 0 {
+		if n.isPruned {
+			return nil, execution.ErrStatePruned
+		}
+		height = n.genesisHeight
+	}
+	return n.Node.CallContract(ctx, message, height)
+}
+
+func TestExportEntersTheLoansOfTheGenesisState(t *testing.T) {
+	f := newLendFixture(t)
+	emptyHeight := f.getHeight()
+	outpoint := f.creditDeposit()
+	f.requireOutput("borrow 1000", "Borrowed")
+	genesisHeight := f.getHeight()
+	f.requireOutput("repay 400", "Repaid")
+
+	ledger, err := f.runAtNodes("export", rebasedNode{f.Node, genesisHeight, false})
+	require.NoError(t, err)
+	require.Regexp(t, `(?s)status\s0,,credit,\w+,,`+outpoint.String()+`,1,,\s0,,borrow,\w+,,,,1000,\s.*,repayment,\w+,\w+,,,400,`, ledger)
+	_, err = f.runAtNodes("export", rebasedNode{f.Node, genesisHeight, true})
+	require.ErrorIs(t, err, lend.ErrLedgerMismatch)
+	require.ErrorContains(t, err, `need nodes with state.history = "all"`)
+	_, err = f.runAtNodes("export", rebasedNode{f.Node, emptyHeight, true})
+	require.NoError(t, err, "other deployments need no genesis state")
 }
 
 func TestExportCountsAnEvictedDeposit(t *testing.T) {

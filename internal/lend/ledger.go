@@ -18,7 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 )
 
-// ErrLedgerMismatch means that the contract's events do not add up to its state, as for a loan book in the genesis state.
+// ErrLedgerMismatch means that the contract's events do not add up to its state.
 var ErrLedgerMismatch = errors.New("the ledger does not reconcile with the contract")
 
 // LedgerEntry is one change of the loan book. A field that does not apply to Type has its zero value.
@@ -67,6 +67,8 @@ func (r *Reader) VisitLedger(ctx context.Context, payouts []contracts.PayoutView
 	for index := range payouts {
 		l.payoutByID[payouts[index].Deposit.OutputId] = &payouts[index]
 	}
+	// Most nodes have pruned the genesis state, and few deployments have loans in it. If this one has, the totals differ.
+	genesisErr := l.addGenesisEntries(ctx)
 	handlerByName := l.buildEventHandlers()
 	handlerByID := make(map[common.Hash]func(*types.Log))
 	for name, handler := range handlerByName {
@@ -84,7 +86,28 @@ func (r *Reader) VisitLedger(ctx context.Context, payouts []contracts.PayoutView
 		return err
 	}
 	l.height, l.transaction = header.Number.Uint64(), common.Hash{}
-	return l.reconcileTotals(ctx)
+	if err = l.reconcileTotals(ctx); errors.Is(err, ErrLedgerMismatch) && genesisErr != nil {
+		return fmt.Errorf(`%w; loans in the genesis state need nodes with state.history = "all", and reading it failed: %s`, err, genesisErr.Error())
+	}
+	return err
+}
+
+// addGenesisEntries enters the deposits and debts of the genesis state, which have no events.
+func (l *ledger) addGenesisEntries(ctx context.Context) error {
+	genesis := l.reader.newSnapshotAt(common.Big0)
+	err := NewBook(nil).VisitPositions(ctx, genesis, func(position Position) {
+		for _, deposit := range position.Deposits {
+			l.addCredit(position.Account, deposit.Txid, deposit.Vout, deposit.Value)
+		}
+		if position.Debt.Sign() > 0 {
+			l.debtByAccount[position.Account] = position.Debt
+			l.addEntry(LedgerEntry{Type: "borrow", Account: position.Account, Amount: position.Debt})
+		}
+	})
+	if errors.Is(err, errNoContract) {
+		return nil
+	}
+	return err
 }
 
 func newEventHandler[Event any](l *ledger, unpack func(*types.Log) (*Event, error), handle func(*Event)) func(*types.Log) {

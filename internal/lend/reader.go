@@ -2,6 +2,7 @@ package lend
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 
@@ -21,6 +22,8 @@ const PayoutPageLength = 64
 
 // payoutsSlot is the storage slot of the contract's _payouts. The second word of an entry is its block hash.
 const payoutsSlot = 6
+
+var errNoContract = errors.New("no contract")
 
 // Reader reads a deployment at the node's latest block. It is safe for concurrent use.
 type Reader struct {
@@ -179,7 +182,7 @@ func readContract[Result any](
 			return result, convertRevert(err)
 		}
 		if len(output) == 0 {
-			return result, fmt.Errorf("no contract at address %s", contract)
+			return result, fmt.Errorf("%w at address %s", errNoContract, contract)
 		}
 		if err := checkCallOutput(input, output); err != nil {
 			return result, err

@@ -18,12 +18,15 @@ import (
 // NewSnapshot returns a Reader whose reads all use one height, which its first read selects. A result or a revert
 // needs equal answers from more nodes than may lie. Nodes keep old states for a limited time, so open a new
 // snapshot after a long wait.
-func (r *Reader) NewSnapshot() *Reader {
+func (r *Reader) NewSnapshot() *Reader { return r.newSnapshotAt(nil) }
+
+// newSnapshotAt is NewSnapshot at height, unless that is nil.
+func (r *Reader) newSnapshotAt(height *big.Int) *Reader {
 	node := r.node
 	if snapshot, isSnapshot := node.(*snapshotNode); isSnapshot {
 		node = snapshot.Node
 	}
-	return NewReader(&snapshotNode{Node: node}, r.Deployment)
+	return NewReader(&snapshotNode{Node: node, height: height}, r.Deployment)
 }
 
 // snapshotNode replaces the latest block in each unverified read of Node.
