@@ -35,13 +35,18 @@ func (s *lendSession) newReconcileVerb() *cobra.Command {
 		printUnchecked := func(text string) { s.printElement(formatField("not checked", text), "not_checked", text) }
 		s.printField("external tip", report.Tip)
 		printUnchecked(fmt.Sprintf("deposits to unregistered accounts that have no credit; %d accounts are known (see --accounts)", report.AccountCount))
-		printUnchecked(fmt.Sprintf("external blocks up to the genesis pin at height %d", config.Network.External.Pin().Height))
+		if height := config.GetSkippedHeight(); height == config.Network.External.Pin().Height {
+			printUnchecked(fmt.Sprintf("external blocks up to the genesis pin at height %d", height))
+		} else if height > 0 {
+			printUnchecked(fmt.Sprintf("external blocks up to height %d", height))
+		}
 		if !report.IsBookComplete {
 			printUnchecked("the positions of other accounts: " + lend.ErrAccountsPruned.Error())
 		}
 		return s.printReconciliation(report)
 	})
 	verb.Flags().Uint32Var(&config.OverdueBlocks, "overdue-blocks", lend.OverdueBlocks, "external blocks after which an unpaid payout is overdue")
+	verb.Flags().Uint32Var((*uint32)(&config.FromHeight), "from-height", 0, "first external block to scan, for deposits before the genesis pin (default: the block after that pin)")
 	return markLongRunning(s.addAccountsFlag(s.addSpendFlags(verb)))
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -103,4 +104,22 @@ func TestReconciliationScansTheGivenAccounts(t *testing.T) {
 	f.MineBlocks(1, deposits.newSpend(1))
 	f.requireResults(resultsByOutpoint{})
 	f.requireResults(resultsByOutpoint{deposits.getOutpoint(0): reconcile.Unclaimed, deposits.getOutpoint(1): reconcile.SpentWithoutPayout}, f.borrower.Address())
+}
+
+func TestReconciliationChecksDepositsBeforeTheGenesisPinOnlyFromALowerHeight(t *testing.T) {
+	f := newFixture(t)
+	deposits := f.creditDeposits(coin)
+	network := *f.Network
+	network.External.SetPin(f.Pin.Ref)
+	depositHeight := deposits.parent.Ref.Height + 1
+	for fromHeight, expected := range map[bitcoin.Height]reconcile.Result{
+		0: reconcile.Unchecked, 1: reconcile.Held, depositHeight: reconcile.Held, depositHeight + 1: reconcile.Unchecked, 1 << 20: reconcile.Unchecked,
+	} {
+		report, err := reconcile.CompareOutputs(t.Context(), reconcile.Config{
+			Network: &network, FromHeight: fromHeight, Reader: f.borrower.Reader, Pins: f.Node, Chain: readertest.StartReader(t, f.External, f.Pin).Reader,
+		})
+		require.NoError(t, err)
+		require.Len(t, report.Entries, 1)
+		require.Equal(t, expected, report.Entries[0].Result, "from height %d", fromHeight)
+	}
 }

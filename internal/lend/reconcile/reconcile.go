@@ -68,17 +68,26 @@ type PinSource interface {
 
 // Config configures a comparison.
 type Config struct {
-	// Network has the genesis pin, after which the scan begins.
 	Network *protocol.Network
-	Reader  *lend.Reader
-	Pins    PinSource
-	Chain   *chainreader.Reader
+	// FromHeight is the first external block of the scan, unless it is 0 or above the genesis pin: the scan then follows that pin.
+	FromHeight bitcoin.Height
+	Reader     *lend.Reader
+	Pins       PinSource
+	Chain      *chainreader.Reader
 	// Accounts lists accounts whose deposit addresses are scanned beside those of the loan book.
 	Accounts []common.Address
 	// MaxFee is that of lend.CheckSpend.
 	MaxFee uint64
 	// OverdueBlocks has the meaning of lend.OverdueBlocks.
 	OverdueBlocks uint32
+}
+
+// GetSkippedHeight returns the last external block before the scan.
+func (c Config) GetSkippedHeight() bitcoin.Height {
+	if c.FromHeight == 0 {
+		return c.Network.External.Pin().Height
+	}
+	return min(c.FromHeight-1, c.Network.External.Pin().Height)
 }
 
 // Report is the outcome and the scope of a comparison.
@@ -107,7 +116,9 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	tip, err := config.Chain.Scan(ctx, new(chainreader.NewCursor(config.Network.External.Pin())), s)
+	cursor := chainreader.NewCursor(config.Network.External.Pin())
+	cursor.Height = config.GetSkippedHeight() // The scan starts at that ancestor of the pin.
+	tip, err := config.Chain.Scan(ctx, &cursor, s)
 	if err == nil {
 		err = s.anchors.FollowEndAnchors(ctx, config.Pins)
 	}
@@ -173,7 +184,7 @@ func (c comparison) compareOutput(ctx context.Context, outpoint wire.OutPoint, f
 func (c comparison) classifyAbsentOutput(ctx context.Context, deposit contracts.DepositView) (Result, error) {
 	pinned, err := c.Reader.GetOutput(ctx, lend.GetOutpoint(deposit))
 	status, state := bitcoin.Status(pinned.Status), lend.DepositState(deposit.State)
-	isOld := status != bitcoin.StatusAbsent && bitcoin.Height(pinned.Height) <= c.Network.External.Pin().Height
+	isOld := status != bitcoin.StatusAbsent && bitcoin.Height(pinned.Height) <= c.GetSkippedHeight()
 	switch {
 	case err != nil:
 		return 0, err
