@@ -17,7 +17,7 @@ import (
 
 const (
 	priceRoundTimeout = 2 * time.Minute
-	// liquidationRoundTimeout includes a read of the whole loan book.
+	// liquidationRoundTimeout includes the first read of the whole loan book.
 	liquidationRoundTimeout = 15 * time.Minute
 )
 
@@ -53,7 +53,7 @@ func (s *lendSession) newPriceFeedVerb() *cobra.Command {
 	var priceTexts, feeRateTexts []string
 	deviationBps := uint16(50)
 	deviation := lend.NewPercentSetting("deviation", "change since the last report that causes a new one, in percent", &deviationBps)
-	verb := s.newServiceVerb("price-feed", "Report the median price of HTTP sources", 10*time.Second, func(loop *service.Loop, _ []string) (err error) {
+	verb := s.newServiceVerb("price-feed", "Report the median price of HTTP sources", 3*time.Second, func(loop *service.Loop, _ []string) (err error) {
 		if feed.PriceSources, err = parseSources("source", priceTexts); err != nil {
 			return err
 		}
@@ -96,6 +96,6 @@ func (s *lendSession) newLiquidatorVerb() *cobra.Command {
 		loop.MetricPrefix, loop.RoundTimeout, loop.RunRound = "pinchain_liquidator_", liquidationRoundTimeout, worker.RunRound
 		return err
 	})
-	verb.Flags().StringVar(&minRepaymentText, "min-repayment", "20", "smallest AMOUNT of a seizure; the bonus of a smaller one may not cover the external fee")
+	verb.Flags().StringVar(&minRepaymentText, "min-repayment", "0", "smallest AMOUNT of a seizure; the bonus of a very small one does not cover the external fee")
 	return verb
 }

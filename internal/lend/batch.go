@@ -17,13 +17,25 @@ func (c *Client) ClaimDeposits(ctx context.Context, claims []contracts.DepositCl
 	return c.sendToVersion4(ctx, lendBinding.PackClaimDeposits(claims))
 }
 
-// LiquidateDeposits is Liquidate for each of seizures, in one transaction. It first sets the allowance to budget, so the
-// contract refuses an item that would exceed that. See ListBatchRefusals.
-func (c *Client) LiquidateDeposits(ctx context.Context, seizures []contracts.Seizure, budget *big.Int, payeeScript []byte) (*types.Receipt, error) {
+// ApproveBudget sets the allowance of the contract, which then refuses a seizure that would exceed budget.
+func (c *Client) ApproveBudget(ctx context.Context, budget *big.Int) error {
 	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(c.Deployment.Lend, budget)); err != nil {
-		return nil, fmt.Errorf("approve %s: %w", FormatAmount(budget), err)
+		return fmt.Errorf("approve %s: %w", FormatAmount(budget), err)
 	}
-	return c.sendToVersion4(ctx, lendBinding.PackLiquidateDeposits(seizures, payeeScript))
+	return nil
+}
+
+// LiquidateBatches sends one transaction for each of batches, all at once, and returns their receipts. They execute in order.
+// A failed receipt means that its batch ran out of gas; otherwise see ListBatchRefusals. ApproveBudget must precede it.
+func (c *Client) LiquidateBatches(ctx context.Context, batches [][]contracts.Seizure, payeeScript []byte) ([]*types.Receipt, error) {
+	if err := c.CheckVersion4(ctx); err != nil {
+		return nil, err
+	}
+	var calls []Call
+	for _, batch := range batches {
+		calls = append(calls, Call{To: &c.Deployment.Lend, Data: lendBinding.PackLiquidateDeposits(batch, payeeScript)})
+	}
+	return c.sender.sendCallsConcurrently(ctx, calls)
 }
 
 // CheckLiquidationsResumed returns the error with which the contract would refuse every liquidation. It sends no transaction.

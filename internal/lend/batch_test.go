@@ -37,7 +37,10 @@ func TestBatchOfLiquidationsStopsSeizingAHealthyPosition(t *testing.T) {
 	for vout := range 3 {
 		seizures = append(seizures, contracts.Seizure{OutputId: deposits.getID(vout), MaxRepayment: math.MaxBig256})
 	}
-	receipt := f.requireSuccess(f.thirdParty.LiquidateDeposits(ctx, seizures, budget, payeeScript))
+	require.NoError(t, f.thirdParty.ApproveBudget(ctx, budget))
+	receipts, err := f.thirdParty.LiquidateBatches(ctx, [][]contracts.Seizure{seizures}, payeeScript)
+	require.NoError(t, err)
+	receipt := receipts[0]
 	seized := listEvents(receipt, binding.UnpackDepositSeizedEvent)
 	require.Len(t, seized, 2)
 	require.Equal(t, f.thirdParty.Address(), seized[0].Liquidator)

@@ -65,6 +65,11 @@ func (b *Book) ListPositions(ctx context.Context, r *Reader, startIndex int) (po
 		return nil, err
 	}
 	b.hasSkippedEvents = false
+	return r.ListPositionPage(ctx, startIndex)
+}
+
+// ListPositionPage is Book.ListPositions for version 2 and later.
+func (r *Reader) ListPositionPage(ctx context.Context, startIndex int) ([]Position, error) {
 	return r.listPositions(ctx, startIndex, PositionPageLength)
 }
 
@@ -99,7 +104,7 @@ func (b *Book) VisitPositions(ctx context.Context, r *Reader, visit func(Positio
 // VisitListedPositions is Book.VisitPositions for version 2 and later. It never relies on events, so for a
 // verified reader no node can omit a position.
 func (r *Reader) VisitListedPositions(ctx context.Context, visit func(Position)) error {
-	return visitPositionPages(func(index int) ([]Position, error) { return r.listPositions(ctx, index, PositionPageLength) }, visit)
+	return visitPositionPages(func(index int) ([]Position, error) { return r.ListPositionPage(ctx, index) }, visit)
 }
 
 func visitPositionPages(listPage func(startIndex int) ([]Position, error), visit func(Position)) error {

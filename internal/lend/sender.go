@@ -97,22 +97,62 @@ func (s *sender) sendCallAtNonce(ctx context.Context, call Call, fixedNonce *uin
 	s.nonceMutex.Lock()
 	defer s.nonceMutex.Unlock()
 	message := ethereum.CallMsg{From: s.address, To: call.To, Data: call.Data, Value: call.Value}
-	q, err := fetchQuote(ctx, s.node, message, s.receiptHeight)
+	q, err := s.fetchSettledQuote(ctx, message, fixedNonce)
 	if err != nil {
 		return nil, 0, err
+	}
+	receipt, err := s.executeMessage(ctx, message, q)
+	return receipt, q.nonce, err
+}
+
+func (s *sender) fetchSettledQuote(ctx context.Context, message ethereum.CallMsg, fixedNonce *uint64) (quote, error) {
+	q, err := fetchQuote(ctx, s.node, message, s.receiptHeight)
+	if err != nil {
+		return q, err
 	}
 	if q = s.checkQuote(ctx, q); q.disputing != nil && fixedNonce != nil {
 		q.baseFee = s.receiptGasPrice
 	} else if q.disputing != nil {
-		if q, err = s.settleDispute(ctx, q); err != nil {
-			return nil, 0, err
-		}
+		return s.settleDispute(ctx, q)
 	}
 	if fixedNonce != nil {
 		q.nonce = *fixedNonce
 	}
-	receipt, err := s.executeMessage(ctx, message, q)
-	return receipt, q.nonce, err
+	return q, nil
+}
+
+// sendCallsConcurrently sends calls with consecutive nonces, and returns their verified receipts, which may show failures.
+// Each gets the highest gas limit, because an estimate cannot see the effects of the earlier calls. After an error any of them
+// may have executed, or execute later.
+func (s *sender) sendCallsConcurrently(ctx context.Context, calls []Call) ([]*types.Receipt, error) {
+	if len(calls) == 0 {
+		return nil, nil
+	}
+	s.nonceMutex.Lock()
+	defer s.nonceMutex.Unlock()
+	first, err := s.fetchSettledQuote(ctx, s.buildProbe(), nil)
+	if err != nil {
+		return nil, err
+	}
+	receipts := make([]*types.Receipt, len(calls))
+	if err := concurrency.RunParallel(ctx, len(calls), len(calls), func(ctx context.Context, index int) error {
+		q, call := first, calls[index]
+		q.nonce, q.gas = first.nonce+uint64(index), params.MaxTxGas
+		transaction, err := s.signTransaction(ethereum.CallMsg{To: call.To, Data: call.Data, Value: call.Value}, q)
+		if err == nil {
+			receipts[index], err = s.submitTransaction(ctx, transaction)
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	s.recordReceipt(receipts[len(calls)-1], first.nonce+uint64(len(calls)-1))
+	return receipts, nil
+}
+
+func (s *sender) recordReceipt(receipt *types.Receipt, nonce uint64) {
+	s.receiptHeight, s.receiptGasPrice = receipt.BlockNumber.Uint64(), receipt.EffectiveGasPrice
+	s.checker.nextNonce = nonce + 1
 }
 
 func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q quote) (*types.Receipt, error) {
@@ -124,8 +164,7 @@ func (s *sender) executeMessage(ctx context.Context, message ethereum.CallMsg, q
 	if err != nil {
 		return nil, err
 	}
-	s.receiptHeight, s.receiptGasPrice = receipt.BlockNumber.Uint64(), receipt.EffectiveGasPrice
-	s.checker.nextNonce = q.nonce + 1
+	s.recordReceipt(receipt, q.nonce)
 	if receipt.Status == types.ReceiptStatusSuccessful {
 		return receipt, nil
 	}

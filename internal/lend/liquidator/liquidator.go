@@ -1,12 +1,12 @@
 // Package liquidator seizes the deposits of liquidatable positions, with the tokens of one account.
 //
-// Each round reads the whole loan book, so a restart loses nothing. The reads are not verified: the contract checks
+// It keeps a copy of the loan book in memory only, so a restart loses nothing. The reads are not verified: the contract checks
 // every seizure, so a lying node can cost only gas and time.
 package liquidator
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -14,15 +14,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/contracts"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/service"
 )
 
-// batchLength keeps the seizures of full positions within the gas limit of a transaction.
-const batchLength = 16
-
-var satoshisPerCoin = big.NewInt(1e8)
+const (
+	// maxBatchLength seizures from full positions fit the gas limit of a transaction, unless their deposits have migrated.
+	maxBatchLength = 32
+	// maxPendingBatches transactions are sent at once. They bound the work behind which a borrower's transaction can wait.
+	maxPendingBatches = 16
+)
 
 // Liquidator spends at most the token balance of its client's account.
 type Liquidator struct {
@@ -32,90 +36,135 @@ type Liquidator struct {
 	MinRepayment *big.Int
 	Logger       *slog.Logger
 
-	seizureCount int
+	book *book
+	// receiptHeight is the block of the last seizure.
+	receiptHeight uint64
+	seizureCount  int
 }
 
-// RunRound implements service.Loop.RunRound. It seizes one deposit of each liquidatable position, the worst first.
-func (l *Liquidator) RunRound(ctx context.Context) (report service.Report, _ error) {
-	startTime := time.Now()
-	var positions []lend.Position
-	if err := l.Client.VisitListedPositions(ctx, func(position lend.Position) {
-		if position.Liquidatable && position.Collateral > 0 {
-			positions = append(positions, position)
-		}
-	}); err != nil {
-		return report, err
+// round is the state of one call of RunRound.
+type round struct {
+	*Liquidator
+	// refusedAccounts are not tried again in this round, so that they cannot keep the others waiting.
+	refusedAccounts map[common.Address]bool
+	batchLength     int
+	isApproved      bool
+	// balance and liquidatableCount are those of the first plan, and problems those of the last.
+	balance           *big.Int
+	liquidatableCount int
+	problems          []string
+}
+
+// RunRound implements service.Loop.RunRound. It seizes deposits, from the worst position on, until no further seizure is possible.
+func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
+	if l.book == nil {
+		l.book = newBook(l.Client.Reader)
+	}
+	startTime, wasLoaded := time.Now(), l.book.isLoaded
+	err := l.book.updateLoans(ctx, l.receiptHeight)
+	if err == nil && wasLoaded {
+		_, err = l.book.advanceSweep(ctx)
+	}
+	if err != nil {
+		return service.Report{}, err
 	}
 	scanTime := time.Since(startTime)
-	balance, err := l.Client.GetBalance(ctx, l.Client.Address())
-	if err != nil {
-		return report, err
+	r := &round{Liquidator: l, refusedAccounts: make(map[common.Address]bool), batchLength: maxBatchLength}
+	if err = r.clearLoans(ctx); r.balance == nil {
+		return service.Report{}, err
 	}
-	price, err := l.Client.GetPrice(ctx)
-	if err != nil {
-		return report, err
-	}
-	seizures, unfundedCount := l.planSeizures(positions, price.Price, new(big.Int).Set(balance))
-	if unfundedCount > 0 {
-		report.Problems = []string{fmt.Sprintf("the balance of %s is too low for %d positions", lend.FormatAmount(balance), unfundedCount)}
-	}
-	err = l.sendSeizures(ctx, seizures, balance)
-	balanceUnits, _ := balance.Float64()
-	report.Metrics = []service.Metric{
-		{Name: "liquidatable_positions", Value: float64(len(positions)), Help: "Liquidatable positions with collateral at the start of the last round."},
+	balanceUnits, _ := r.balance.Float64()
+	return service.Report{Problems: r.problems, Metrics: []service.Metric{
+		{Name: "liquidatable_positions", Value: float64(r.liquidatableCount), Help: "Liquidatable positions with collateral at the start of the last round."},
 		{Name: "balance_tokens", Value: balanceUnits / math.Pow10(lend.TokenDecimals), Help: "Tokens of the account at the start of the last round."},
-		{Name: "scan_seconds", Value: scanTime.Seconds(), Help: "Time of the last read of the loan book."},
+		{Name: "scan_seconds", Value: scanTime.Seconds(), Help: "Time in which the last round updated its copy of the loan book."},
 		{Name: "seizures_total", Value: float64(l.seizureCount), Help: "Deposits that this process seized."},
-	}
-	return report, err
+	}}, err
 }
 
-// planSeizures takes from each position the largest deposit that budget still covers, by descending ratio of debt to collateral.
-// unfundedCount counts the positions for which only budget is too low.
-func (l *Liquidator) planSeizures(positions []lend.Position, price, budget *big.Int) (seizures []contracts.Seizure, unfundedCount int) {
-	computeRatio := func(position lend.Position) float64 {
-		debt, _ := position.Debt.Float64()
-		return debt / float64(position.Collateral)
-	}
-	slices.SortStableFunc(positions, func(a, b lend.Position) int { return cmp.Compare(computeRatio(b), computeRatio(a)) })
-	for _, position := range positions {
-		candidates := l.listSeizures(position, price)
-		if index := slices.IndexFunc(candidates, func(seizure contracts.Seizure) bool { return seizure.MaxRepayment.Cmp(budget) <= 0 }); index >= 0 {
-			seizures = append(seizures, candidates[index])
-			budget.Sub(budget, candidates[index].MaxRepayment)
-		} else if len(candidates) > 0 {
-			unfundedCount++
-		}
-	}
-	return seizures, unfundedCount
-}
-
-// listSeizures returns the seizures of position, largest first. None costs more than the debt or the deposit's market value.
-func (l *Liquidator) listSeizures(position lend.Position, price *big.Int) (seizures []contracts.Seizure) {
-	for _, deposit := range position.Deposits {
-		marketValue := new(big.Int).Mul(new(big.Int).SetUint64(deposit.Value), price)
-		maxRepayment := slices.MinFunc([]*big.Int{marketValue.Div(marketValue, satoshisPerCoin), lend.AddInterestMargin(position.Debt)}, (*big.Int).Cmp)
-		if deposit.Spendable && maxRepayment.Cmp(l.MinRepayment) >= 0 {
-			seizures = append(seizures, contracts.Seizure{OutputId: deposit.OutputId, MaxRepayment: maxRepayment})
-		}
-	}
-	slices.SortStableFunc(seizures, func(a, b contracts.Seizure) int { return b.MaxRepayment.Cmp(a.MaxRepayment) })
-	return seizures
-}
-
-func (l *Liquidator) sendSeizures(ctx context.Context, seizures []contracts.Seizure, balance *big.Int) error {
-	for batch := range slices.Chunk(seizures, batchLength) {
-		// A batch costs gas even if the contract refuses every item.
-		if err := l.Client.CheckLiquidationsResumed(ctx); err != nil {
+// clearLoans plans again after each group of transactions, because prices, borrowers and other liquidators change the book.
+func (r *round) clearLoans(ctx context.Context) error {
+	for {
+		p, err := r.planSeizures(ctx)
+		if err != nil || len(p.seizures) == 0 {
 			return err
 		}
-		receipt, err := l.Client.LiquidateDeposits(ctx, batch, balance, l.PayeeScript)
-		if err != nil {
+		if err := r.sendSeizures(ctx, p); err != nil {
 			return err
 		}
-		refusals := l.Client.ListBatchRefusals(receipt)
-		l.seizureCount += len(batch) - len(refusals)
-		l.Logger.Info("sent a batch", "transaction", receipt.TxHash, "seized", len(batch)-len(refusals), "refusals", refusals)
+		if err := r.book.updateLoans(ctx, r.receiptHeight); err != nil {
+			return err
+		}
 	}
+}
+
+func (r *round) planSeizures(ctx context.Context) (*plan, error) {
+	balance, balanceErr := r.Client.GetBalance(ctx, r.Client.Address())
+	price, priceErr := r.Client.GetPrice(ctx)
+	risk, riskErr := r.Client.GetParameters(ctx)
+	if err := errors.Join(balanceErr, priceErr, riskErr); err != nil {
+		return nil, err
+	}
+	p := &plan{terms: terms{price.Price, risk}, minRepayment: r.MinRepayment, budget: new(big.Int).Set(balance)}
+	loans := p.listLiquidatableLoans(r.book)
+	if r.balance == nil {
+		r.balance, r.liquidatableCount = balance, len(loans)
+	}
+	maxCount := r.batchLength * maxPendingBatches
+	for _, l := range loans {
+		if len(p.seizures) < maxCount && !r.refusedAccounts[l.account] {
+			p.addLoan(l)
+		}
+	}
+	p.seizures = p.seizures[:min(len(p.seizures), maxCount)]
+	if r.problems = nil; p.unfundedCount > 0 {
+		r.problems = []string{fmt.Sprintf("the balance of %s is too low for %d positions", lend.FormatAmount(balance), p.unfundedCount)}
+	}
+	return p, nil
+}
+
+func (r *round) sendSeizures(ctx context.Context, p *plan) error {
+	// A batch costs gas even if the contract refuses every item.
+	if err := r.Client.CheckLiquidationsResumed(ctx); err != nil {
+		return err
+	}
+	if !r.isApproved {
+		if err := r.Client.ApproveBudget(ctx, r.balance); err != nil {
+			return err
+		}
+		r.isApproved = true
+	}
+	batches := slices.Collect(slices.Chunk(p.seizures, r.batchLength))
+	receipts, err := r.Client.LiquidateBatches(ctx, batches, r.PayeeScript)
+	if err != nil {
+		return err
+	}
+	owners, previousCount := p.owners, r.seizureCount
+	refusalCounts := make(map[string]int)
+	for index, receipt := range receipts {
+		r.recordOutcome(receipt, owners[:len(batches[index])], refusalCounts)
+		owners = owners[len(batches[index]):]
+	}
+	r.Logger.Info("sent seizures", "block", r.receiptHeight, "transactions", len(receipts), "seized", r.seizureCount-previousCount, "refusals", refusalCounts)
 	return nil
+}
+
+// recordOutcome takes the owner of each item of a batch. Each failure shortens the batches or excludes an account, so a round ends.
+func (r *round) recordOutcome(receipt *types.Receipt, owners []common.Address, refusalCounts map[string]int) {
+	r.receiptHeight = receipt.BlockNumber.Uint64()
+	if receipt.Status != types.ReceiptStatusSuccessful {
+		refusalCounts["out of gas"] += len(owners)
+		if len(owners) == 1 {
+			r.refusedAccounts[owners[0]] = true
+		} else {
+			r.batchLength = min(r.batchLength, len(owners)/2)
+		}
+		return
+	}
+	refusals := r.Client.ListBatchRefusals(receipt)
+	r.seizureCount += len(owners) - len(refusals)
+	for index, refusal := range refusals {
+		refusalCounts[refusal.Name]++
+		r.refusedAccounts[owners[index]], r.book.staleAccounts[owners[index]] = true, true
+	}
 }

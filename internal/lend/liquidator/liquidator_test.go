@@ -1,70 +1,147 @@
 package liquidator_test
 
 import (
-	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
-	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/lend/liquidator"
 )
 
 func TestWorstPositionsAreLiquidatedFirstWithinTheBalance(t *testing.T) {
-	const coin = 100_000_000
-	node, ctx := lendtest.NewNode(t), t.Context()
-	requireSuccess := func(_ *types.Receipt, err error) { t.Helper(); require.NoError(t, err) }
-	parameters := lend.NewParameters(lendtest.DeriveKeys(1).Set, bitcoin.Mainnet)
-	deployment, err := lend.Deploy(ctx, node, node.Accounts[0].Key, parameters)
-	require.NoError(t, err)
-	operator := lend.NewClient(node, deployment, node.Accounts[0].Key)
-	scheme, err := operator.GetDepositScheme()
-	require.NoError(t, err)
+	f, ctx := newFixture(t), t.Context()
 	// After a fall of 30%, the second position is the worst and needs two seizures, and the third is healthy.
 	for index, debt := range []int64{30_000, 35_000, 20_000} {
-		borrower := lend.NewClient(node, deployment, node.Accounts[1+index].Key)
-		output := wire.NewTxOut(coin/2, scheme.BuildOutputScript(borrower.Address()))
-		payment := node.External.NewPayment(node.Pin, output, output)
-		node.MineBlocks(lend.MinConfirmations, payment)
-		for vout := range 2 {
-			requireSuccess(borrower.ClaimDeposit(ctx, borrower.Address(), 0, bitcointest.GetOutpoint(payment, vout)))
-		}
-		requireSuccess(borrower.Borrow(ctx, lend.NewAmount(debt)))
+		f.openLoan(index, debt, coin/2, coin/2)
 	}
-	requireSuccess(operator.SetPrice(ctx, lend.NewAmount(35_000)))
-	runRound := func(minRepayment int64, expectedCounts ...int) ([]string, error) {
-		t.Helper()
-		// Each round has a new Liquidator, as after a restart.
-		report, roundErr := (&liquidator.Liquidator{
-			Client: operator, PayeeScript: lendtest.ListPayeeScripts()[0], MinRepayment: lend.NewAmount(minRepayment), Logger: slog.New(slog.DiscardHandler),
-		}).RunRound(ctx)
-		var depositCounts []int
-		require.NoError(t, operator.VisitListedPositions(ctx, func(position lend.Position) { depositCounts = append(depositCounts, len(position.Deposits)) }))
-		require.Equal(t, expectedCounts, depositCounts)
-		return report.Problems, roundErr
-	}
+	f.setPrice(35_000)
 
-	requireSuccess(operator.MintTokens(ctx, operator.Address(), lend.NewAmount(20_000)))
-	problems, err := runRound(20, 2, 1, 2)
+	f.fundLiquidator(20_000)
+	report, err := f.liquidator.RunRound(ctx)
 	require.NoError(t, err)
-	require.Equal(t, []string{"the balance of 20000 DUSD is too low for 1 positions"}, problems)
+	require.Equal(t, []string{"the balance of 3333.333333 DUSD is too low for 2 positions"}, report.Problems)
+	f.requireDepositCounts(2, 1, 2)
 
-	requireSuccess(operator.MintTokens(ctx, operator.Address(), lend.NewAmount(100_000)))
-	requireSuccess(operator.Pause(ctx))
-	height := node.GetHeadPayload().Height
-	_, err = runRound(20, 2, 1, 2)
+	f.fundLiquidator(100_000)
+	f.requireSuccess(f.operator.Pause(ctx))
+	height := f.GetHeadPayload().Height
+	_, err = f.liquidator.RunRound(ctx)
 	require.True(t, lend.IsRevert(err, "EnforcedPause"))
-	require.Equal(t, height, node.GetHeadPayload().Height, "a paused contract costs no gas")
+	require.Equal(t, height, f.GetHeadPayload().Height, "a paused contract costs no gas")
 
-	requireSuccess(operator.Unpause(ctx))
-	for _, round := range [][]int{{18_000, 2, 1, 2}, {20, 1, 0, 2}, {20, 1, 0, 2}} {
-		problems, err = runRound(int64(round[0]), round[1:]...)
-		require.NoError(t, err)
-		require.Empty(t, problems)
+	f.requireSuccess(f.operator.Unpause(ctx))
+	f.restartLiquidator(18_000)
+	require.Zero(t, f.runHealthyRound(2, 1, 2))
+	f.restartLiquidator(20)
+	f.runHealthyRound(1, 0, 2)
+	require.Zero(t, f.runHealthyRound(1, 0, 2))
+}
+
+// openFullLoans opens three loans of 32 deposits of 5 tokens each. At a price of 35,000, they need 32, 11 and no seizures.
+func (f *fixture) openFullLoans() {
+	for index, debt := range []int64{112, 95, 80} {
+		f.openLoan(index, debt, slices.Repeat([]int64{10_000}, lend.MaxPositionDeposits)...)
 	}
+	f.fundLiquidator(1_000)
+	f.setPrice(35_000)
+}
+
+func TestOneRoundSeizesExactlyTheNecessarySmallDeposits(t *testing.T) {
+	f := newFixture(t)
+	f.openFullLoans()
+	require.Equal(t, 3, f.runHealthyRound(0, 21, 32), "an approval and two batches")
+	require.Empty(t, f.operator.ListBatchRefusals(f.getLastReceipt()))
+}
+
+func (f *fixture) getLastReceipt() *types.Receipt {
+	block, err := f.Chain.GetBlock(f.GetHeadPayload().Height)
+	require.NoError(f.t, err)
+	return block.Receipts[0]
+}
+
+func TestBatchThatRunsOutOfGasIsSplit(t *testing.T) {
+	f := newFixture(t)
+	f.openFullLoans()
+	f.beforeTransaction = func(original *types.Transaction) *types.Transaction {
+		return types.MustSignNewTx(f.Accounts[0].Key, f.Verifier().Signer(), &types.DynamicFeeTx{
+			Nonce: original.Nonce(), GasFeeCap: original.GasFeeCap(), Gas: 2_000_000, To: original.To(), Data: original.Data(),
+		})
+	}
+	require.Greater(t, f.runHealthyRound(0, 21, 32), 3)
+}
+
+func TestRefusedPositionIsReadAgainAndDoesNotBlockOthers(t *testing.T) {
+	f := newFixture(t)
+	f.openLoan(0, 35_000, coin)
+	f.openLoan(1, 30_000, coin)
+	f.fundLiquidator(100_000)
+	f.setPrice(35_000)
+	f.beforeTransaction = func(transaction *types.Transaction) *types.Transaction {
+		f.beforeTransaction, f.omitsLogs = nil, true
+		borrower := f.newBorrower(0)
+		f.requireSuccess(borrower.Repay(t.Context(), borrower.Address(), lend.NewAmount(10_000)))
+		return transaction
+	}
+	f.runHealthyRound(1, 0)
+	require.Zero(t, f.runHealthyRound(1, 0))
+}
+
+// addEmptyPositions lists count further accounts, each with a deposit and no debt.
+func (f *fixture) addEmptyPositions(count int) {
+	var outputs []*wire.TxOut
+	claims := make([]contracts.DepositClaim, count)
+	for index := range claims {
+		claims[index] = contracts.DepositClaim{Account: common.Address{1, byte(index)}, Vout: uint32(index)}
+		outputs = append(outputs, wire.NewTxOut(10_000, f.scheme.BuildOutputScript(claims[index].Account)))
+	}
+	payment := f.External.NewPayment(f.Pin, outputs...)
+	f.MineBlocks(lend.MinConfirmations, payment)
+	for index := range claims {
+		claims[index].Txid = bitcoin.ToDisplayOrder(payment.TxHash())
+	}
+	for batch := range slices.Chunk(claims, 64) {
+		f.requireSuccess(f.operator.ClaimDeposits(f.t.Context(), batch))
+	}
+}
+
+// The sweep needs two rounds for this book, and the borrowers are in its second part.
+func TestLargeBookFollowsEventsAndSweepsForTheRest(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.addEmptyPositions(f.liquidator.ShortenSweep())
+	f.fundLiquidator(1_000_000)
+	f.openLoan(0, 10_000, coin)
+	f.openLoan(1, 35_000, coin)
+	f.openLoan(2, 35_000, coin)
+	f.runHealthyRound(1, 1, 1)
+
+	f.requireSuccess(f.newBorrower(0).Borrow(ctx, lend.NewAmount(24_000)))
+	f.requireSuccess(f.newBorrower(1).Repay(ctx, f.Accounts[2].Address, lend.NewAmount(20_000)))
+	f.creditDeposits(2, coin)
+	f.openLoan(3, 35_000, coin)
+	f.setPrice(35_000)
+	require.Equal(t, 2, f.runHealthyRound(0, 1, 2, 0))
+	require.Empty(t, f.operator.ListBatchRefusals(f.getLastReceipt()), "the events show the repayment and the credit")
+
+	t.Log("only the sweep finds a loan whose events a node omits")
+	f.setPrice(50_000)
+	f.runHealthyRound(0, 1, 2, 0)
+	f.omitsLogs = true
+	f.requireSuccess(f.newBorrower(1).Borrow(ctx, lend.NewAmount(19_000)))
+	f.setPrice(35_000)
+	require.Zero(t, f.runHealthyRound(0, 1, 2, 0))
+	f.omitsLogs = false
+	f.runHealthyRound(0, 0, 2, 0)
+
+	t.Log("pruned logs cause a read of the whole book")
+	f.setPrice(50_000)
+	f.requireSuccess(f.newBorrower(2).Borrow(ctx, lend.NewAmount(34_000)))
+	f.setPrice(35_000)
+	f.PruneHistory()
+	f.runHealthyRound(0, 0, 0, 0)
 }

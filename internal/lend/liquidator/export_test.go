@@ -1,0 +1,10 @@
+package liquidator
+
+import "github.com/pinchain/pinchain/internal/lend"
+
+// ShortenSweep must precede the first round. It returns the number of positions that each later round reads.
+func (l *Liquidator) ShortenSweep() int {
+	l.book = newBook(l.Client.Reader)
+	l.book.sweepPageCount = readerCount
+	return readerCount * lend.PositionPageLength
+}

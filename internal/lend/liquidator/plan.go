@@ -1,0 +1,88 @@
+package liquidator
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/lend"
+)
+
+const (
+	bpsScale = 10_000
+	// ratioTolerance exceeds the rounding error of loan.debtRatio.
+	ratioTolerance = 1e-9
+)
+
+// terms repeats the contract's arithmetic of liquidations at one price.
+type terms struct {
+	price *big.Int
+	risk  contracts.RiskParameters
+}
+
+// convertValue returns the market value of satoshis times numerator/denominator, rounded down.
+func (t terms) convertValue(satoshis uint64, numerator, denominator int64) *big.Int {
+	amount := new(big.Int).SetUint64(satoshis)
+	amount.Mul(amount, t.price).Mul(amount, big.NewInt(numerator))
+	return amount.Div(amount, big.NewInt(btcutil.SatoshiPerBitcoin*denominator))
+}
+
+func (t terms) isLiquidatable(debt *big.Int, collateral uint64) bool {
+	return collateral > 0 && debt.Cmp(t.convertValue(collateral, int64(t.risk.LiquidationThresholdBps), bpsScale)) > 0
+}
+
+// listLiquidatableLoans orders its result by descending ratio of debt to collateral.
+func (t terms) listLiquidatableLoans(b *book) (loans []*loan) {
+	price, _ := t.price.Float64()
+	minRatio := price * float64(t.risk.LiquidationThresholdBps) / bpsScale / btcutil.SatoshiPerBitcoin * (1 - ratioTolerance)
+	for _, l := range b.loanByAccount {
+		if l.debtRatio >= minRatio && t.isLiquidatable(l.debt, l.collateral) {
+			loans = append(loans, l)
+		}
+	}
+	slices.SortFunc(loans, func(a, b *loan) int { return cmp.Or(cmp.Compare(b.debtRatio, a.debtRatio), a.account.Cmp(b.account)) })
+	return loans
+}
+
+// plan is a list of seizures that the contract accepts in that order, unless the book or the price changes first.
+type plan struct {
+	terms
+	minRepayment *big.Int
+	// budget is what the seizures leave, even if each costs its MaxRepayment.
+	budget   *big.Int
+	seizures []contracts.Seizure
+	// owners has the account of each of seizures.
+	owners []common.Address
+	// unfundedCount counts the loans that stay liquidatable although a higher budget could seize more.
+	unfundedCount int
+}
+
+// addLoan seizes the largest deposits that the budget covers, until l is healthy. No seizure costs more than the debt
+// or the deposit's market value.
+func (p *plan) addLoan(l *loan) {
+	debt, collateral, isUnfunded := new(big.Int).Set(l.debt), l.collateral, false
+	for _, d := range l.deposits {
+		maxRepayment := slices.MinFunc([]*big.Int{p.convertValue(d.value, 1, 1), lend.AddInterestMargin(debt)}, (*big.Int).Cmp)
+		if maxRepayment.Cmp(p.minRepayment) < 0 {
+			break
+		}
+		if maxRepayment.Cmp(p.budget) > 0 {
+			isUnfunded = true
+			continue
+		}
+		p.budget.Sub(p.budget, maxRepayment)
+		p.seizures, p.owners = append(p.seizures, contracts.Seizure{OutputId: d.outputID, MaxRepayment: maxRepayment}), append(p.owners, l.account)
+		// The contract rounds the repayment up, so this debt is never too high.
+		debt.Sub(debt, p.convertValue(d.value, bpsScale, bpsScale+int64(p.risk.LiquidationBonusBps))).Sub(debt, common.Big1)
+		if collateral -= d.value; !p.isLiquidatable(debt, collateral) {
+			return
+		}
+	}
+	if isUnfunded {
+		p.unfundedCount++
+	}
+}
