@@ -29,7 +29,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// recordedDevnet is the content of an archive of testdata/record-devnet.sh.
+// recordedDevnet is the content of an archive of testdata/record-devnet.sh. Its clock was set to January 2024, so it resumes on any later date.
 type recordedDevnet struct {
 	directory string
 	// receipts were read from the released binary, some time before the kill.
@@ -39,6 +39,8 @@ type recordedDevnet struct {
 	}
 	// acknowledgedHashes has the transactions whose receipts a client verified, up to the kill.
 	acknowledgedHashes []string
+	// superfinalProofPath is the released binary's proof for the first of them.
+	superfinalProofPath string
 }
 
 func extractDevnet(t *testing.T, archivePath string) recordedDevnet {
@@ -52,7 +54,7 @@ func extractDevnet(t *testing.T, archivePath string) recordedDevnet {
 	command.Dir, command.Stdin, command.Stderr = t.TempDir(), decoder, t.Output()
 	require.NoError(t, command.Run())
 
-	recorded := recordedDevnet{directory: filepath.Join(command.Dir, "devnet")}
+	recorded := recordedDevnet{directory: filepath.Join(command.Dir, "devnet"), superfinalProofPath: filepath.Join(command.Dir, "superfinal.proof")}
 	receipts, err := os.ReadFile(filepath.Join(command.Dir, "receipts.json"))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(receipts, &recorded.receipts))
@@ -81,15 +83,27 @@ func (r recordedDevnet) requireReceipts(t *testing.T, node *client.Client) {
 	}
 }
 
-// activateCurrentRules follows "Rolling upgrade" in docs/operate/operations.md, and returns once the rules apply.
+// requireSuperfinalProofs checks the released binary's proof, and one that the upgraded devnet exports for the same transaction.
+func (r recordedDevnet) requireSuperfinalProofs(devnet *runningDevnet) {
+	newProofPath := filepath.Join(devnet.t.TempDir(), "superfinal.proof")
+	devnet.runCommand("verify", "transaction", r.acknowledgedHashes[0], "--export", newProofPath)
+	for _, path := range []string{r.superfinalProofPath, newProofPath} {
+		require.Contains(devnet.t, devnet.runCommand("verify", "proof", path), r.acknowledgedHashes[0])
+	}
+}
+
+// activateCurrentRules returns once the rules apply.
 func (d *runningDevnet) activateCurrentRules() {
 	var operators []*operator
 	for index := range 4 {
 		operators = append(operators, &operator{t: d.t, configPath: d.getConfigPath(index)})
+		waitForStatus(d.t, d.dialValidator(index), func(status pinapi.NodeStatus) bool {
+			return status.ScriptIndexHeight != nil && *status.ScriptIndexHeight > 0
+		})
 	}
 	node := d.dialValidator(0)
 	require.Less(d.t, waitForStatus(d.t, node, func(pinapi.NodeStatus) bool { return true }).RulesVersion, uint32(protocol.CurrentRulesVersion))
-	change := operators[0].proposeChange("--rules-version", fmt.Sprint(protocol.CurrentRulesVersion))
+	change := operators[0].proposeChange("--rules-version", fmt.Sprint(protocol.CurrentRulesVersion), "--transaction-bytes", "1572864")
 	// If its recorded port is in use, the validator with the replaced key is unreachable for the probe.
 	operators[0].waitForCheck(change, `Ready +[34] of 4`)
 	change.addSignatures(operators[1:]...)
@@ -114,6 +128,7 @@ func TestKilledDevnetOfTheThirdReleaseResumesAndReplays(t *testing.T) {
 // upgradeContract waits for the depth of the paid payout. It reissues the other, which was unpaid at the kill and which
 // only the custodian of the old release could have paid before the upgrade.
 func (d *runningDevnet) upgradeContract() {
+	d.runCommand("lend", "pause")
 	unpaid := regexp.MustCompile(`(\w+:\d+): it is p(?:ending|ayable)`).FindStringSubmatch(runFailingProgram(d.t, "pinchain", "lend", "upgrade", "--dir", string(d.directory)))
 	require.NotNil(d.t, unpaid)
 	d.runCommand("sim", "mine", fmt.Sprint(lend.SettlementDepth))
@@ -123,6 +138,7 @@ func (d *runningDevnet) upgradeContract() {
 	})
 	require.Regexp(d.t, fmt.Sprintf(`contract version:? +%d\n`, lend.ContractVersion), d.runCommand("lend", "status"))
 	d.runCommand("lend", "reissue-payout", unpaid[1])
+	d.runCommand("lend", "unpause")
 }
 
 // migrateToQuorum moves the deposits of the three loans. The running custodian signs with the old key.
@@ -198,6 +214,7 @@ func checkUpgrade(t *testing.T, archivePath string) {
 		requireScriptIndex(t, node, parseOutpoint(t, outpoint))
 	}
 	require.Contains(t, devnet.runCommand("verify"), "agrees with the external chain")
+	recorded.requireSuperfinalProofs(devnet)
 
 	require.NoError(t, devnet.stop(syscall.SIGTERM))
 	for _, index := range validatorIndexes {

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Records the stored devnet of upgrade_test.go: loans, payouts, a deep reorg, a replaced key if the release has epochs, and a kill under load.
 # Usage: record-devnet.sh RELEASED_PINCHAIN ARCHIVE.tar.zst
-# It needs cast, curl, jq and zstd.
+# It needs cast, curl, jq and zstd. Run it with the clock set years back: nodes do not resume a chain whose last block is in their future.
 set -euo pipefail
 pinchain=$(realpath "$1") archive=$(realpath "$2") scratch=$(mktemp -d)
 payee=bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080
@@ -28,7 +28,8 @@ export ETH_RPC_URL
 for account in 0 1 2; do
   "$pinchain" sim pay "$("$pinchain" lend address --account $account | grep -o 'bcrt1[0-9a-z]*')" 1
 done
-for account in 0 1 2; do wait_until "$pinchain" lend borrow 1000 --account $account; done
+for account in 0 1 2; do wait_until "$pinchain" lend borrow 999 --account $account; done
+loan_hash=$("$pinchain" lend borrow 1 | tee acknowledged.txt | grep -om1 '0x[0-9a-f]\{64\}')
 for _ in 0 1; do
   released_outputs+=("$("$pinchain" sim pay "$("$pinchain" lend address --account 3 | grep -o 'bcrt1[0-9a-z]*')" 1 | grep -o '[0-9a-f]\{64\}:[0-9]*')")
 done
@@ -37,6 +38,7 @@ wait_until "$pinchain" lend release "${released_outputs[0]}" "$payee" --account 
 "$pinchain" sim reorg 10
 wait_until has_deep_reorg
 wait_until has_status '.superfinalHeight > 0'
+wait_until "$pinchain" verify transaction "$loan_hash" --export superfinal.proof
 if "$pinchain" help | grep -q '^  network'; then
   run_network 1 new-key key.json
   hash=$(run_network 0 propose change.json --replace validator-1=key.json | grep -o '0x[0-9a-f]\{64\}' | tail -1)
@@ -46,7 +48,7 @@ if "$pinchain" help | grep -q '^  network'; then
 fi
 # This creation code hashes 32 KB 16 times. The work meter would fail it at this gas limit.
 cast send --private-key "$(cat devnet/accounts/3.key)" --gas-limit 160000 --create "0x$(printf '6180005f20%.0s' {1..16})" --json |
-  jq -r .transactionHash >acknowledged.txt
+  jq -r .transactionHash >>acknowledged.txt
 
 for account in 1 2; do
   while "$pinchain" lend borrow 2 --account $account --timeout 3s && "$pinchain" lend repay 1 --account $account --timeout 3s; do :; done >>acknowledged.txt &
@@ -67,4 +69,4 @@ sleep 1.5
 kill -KILL "${validator_pids[@]:0:3}"
 kill $(jobs -p) 2>/dev/null || true
 wait
-tar --exclude=node.log --exclude=custodian.log --sort=name --owner=0 --group=0 -c devnet receipts.json acknowledged.txt | zstd -19 --long=24 -fo "$archive"
+tar --exclude=node.log --exclude=custodian.log --sort=name --owner=0 --group=0 -c devnet receipts.json acknowledged.txt superfinal.proof | zstd -19 --long=24 -fo "$archive"
