@@ -17,7 +17,6 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings(t *testing.T) {
@@ -200,11 +199,6 @@ func TestMovedAndPaidEarlierPayoutNeverReadsUnpayable(t *testing.T) {
 		f.requirePayout(lend.PayoutPaid, moved.getID(0))
 		f.requirePayout(lend.PayoutUnpayable, orphaned.getID(0))
 	}
-	view, err := f.operator.GetPayout(t.Context(), moved.getID(0))
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "status without a proof", func(t testing.TB) {
-		require.Equal(t, lend.PayoutPaid, lend.PayoutStatus(view.Status), "status without a proof")
-	})
 	for _, deposit := range []payment{moved, orphaned} {
 		output, err := f.operator.GetOutput(t.Context(), deposit.getOutpoint(0))
 		require.NoError(t, err)

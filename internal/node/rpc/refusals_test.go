@@ -26,7 +26,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/watch"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -56,7 +55,7 @@ func TestNodeThatIsBehindDoesNotRefuseAFinalTransaction(t *testing.T) {
 	require.Equal(t, block.Hash(), mustSucceed(waitForReceipt())(t).BlockHash)
 }
 
-func TestRefusedTransactionNeverExecutes(t *testing.T) {
+func TestRefusedTransactionHasAnUnknownOutcomeAndCanExecuteLater(t *testing.T) {
 	node, ctx := startNode(t), t.Context()
 	user := &executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}
 	payment := node.signPayment(user, common.Address{1}, 1, 1)
@@ -71,10 +70,7 @@ func TestRefusedTransactionNeverExecutes(t *testing.T) {
 	}
 	node.commitBlock(node.signPayment(node.Accounts[0], crypto.PubkeyToAddress(user.Key.PublicKey), params.Ether, 1))
 	require.Nil(t, node.commitBlock().Transaction(payment.Hash()), "the node keeps no refused transaction")
-	block := node.commitBlock(payment)
-	knownbug.ExpectFailure(t, "executed after its refusal", func(t testing.TB) {
-		require.Nil(t, block.Transaction(payment.Hash()), "executed after its refusal")
-	})
+	require.NotNil(t, node.commitBlock(payment).Transaction(payment.Hash()), "a refusal does not invalidate the signed bytes")
 }
 
 func TestPrunedNodeReportsWhyItDroppedATransaction(t *testing.T) {

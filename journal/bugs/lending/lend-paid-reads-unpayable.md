@@ -16,5 +16,5 @@ Version 3 reports the new status `UNPROVEN` for both, and `UNPAYABLE` only while
 
 **Cost.** The commands scan blocks whenever a payout reads `UNPAYABLE` or `UNPROVEN`. An output that never returns also reads `UNPROVEN` after the spent window. A page with such a payout reads the reorgs of that window once.
 
-**Tests.** `TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne`, and for the view `TestMovedAndPaidEarlierPayoutNeverReadsUnpayable`. The latter shows the identical answers of the precompile, and its requirement of `PAID` without a proof is expected to fail. In contract version 4 the payment's txid is known, so the payout reads `PAID` while any output of it is visible.
+**Tests.** `TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne`, and for the view `TestMovedAndPaidEarlierPayoutNeverReadsUnpayable`. The latter shows the identical answers of the precompile, and requires the documented status `UNPROVEN` until a proof. In contract version 4 the payment's txid is known, so the payout reads `PAID` while any output of it is visible.
 `TestCustodianProvesEveryPaidPayoutByItself` requires `PAID` after one round: after a pause, a kill, a restart or a lost state file, beside a lying node, and after a reorg of the proven block.

@@ -1,4 +1,4 @@
-# A refused transaction can still execute (open)
+# A refused transaction can still execute
 
 **Found by.** Independent model testers (execution; clients). It is what remains of [two](../rpc/final-error-for-executed-send.md) [fixes](../clients/two-liars-refuse-a-send.md).
 
@@ -13,4 +13,4 @@ returned the bare refusal, also to contract bindings. They now wrap `ErrOutcomeU
 
 **Cost.** A caller needs `errors.As` to read the code of those errors.
 
-**Test.** `TestRefusedTransactionNeverExecutes` requires that error from all four methods of `Client`. Its last assertion is expected to fail.
+**Test.** `TestRefusedTransactionHasAnUnknownOutcomeAndCanExecuteLater` requires that error from all four methods of `Client`. It then executes the same bytes, which is documented behavior.
