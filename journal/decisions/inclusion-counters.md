@@ -7,7 +7,7 @@ Overloads still replaced honest leaders, and each correction gave liars more tim
 
 ## Decision
 
-Package `inclusion` counts executed blocks with the idle and order counters of the review. [The manual](../../docs/design/consensus.md#late-transactions) has the rule. It has its own store of witnessed transactions, so none of them enters the pool.
+Package `inclusion` counts executed blocks with the idle and order counters of the review. [The manual](../../docs/design/leaders.md#late-transactions) has the rule. It has its own store of witnessed transactions, so none of them enters the pool.
 The witnesses, their budgets and the threshold of reports are unchanged. A wait that is not zero gets 300 ms for the blocks before the first counted one, so the deadline of 650 ms allows three blocks with room.
 
 ## What the paper design lacked

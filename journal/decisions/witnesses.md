@@ -1,6 +1,6 @@
 # Witnesses for late transactions, and the leader's pool
 
-[The manual](../../docs/design/consensus.md#late-transactions) has the rules. Simulated figures are from one seed, with 150 validators, 3,000 tx/s and windows of 6 s.
+[The manual](../../docs/design/leaders.md#late-transactions) has the rules. Simulated figures are from one seed, with 150 validators, 3,000 tx/s and windows of 6 s.
 Timings are single runs on a shared 32-core machine, at a load average of 30 to 100.
 
 ## Problem

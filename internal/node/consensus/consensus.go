@@ -68,7 +68,7 @@ type VotedHeight struct {
 // Cause is a reason to end a term.
 type Cause string
 
-// docs/design/consensus.md defines the causes.
+// docs/design/leaders.md defines the causes.
 const (
 	CauseTimeout         Cause = "timeout"
 	CauseTransaction     Cause = "transaction"

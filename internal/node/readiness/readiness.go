@@ -6,7 +6,7 @@
 //   - A confirmation, which an answer needs if a later block can change it. It is a round that started after the
 //     client's request arrived, and whose voted heights the node has reached. It depends on no duration.
 //
-// No rule compares the clocks of two machines. docs/design/protocol.md has the proof that a confirmed read covers every receipt.
+// No rule compares the clocks of two machines. docs/design/readiness.md has the proof that a confirmed read covers every receipt.
 package readiness
 
 import (
