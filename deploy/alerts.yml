@@ -9,7 +9,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node does not answer scrapes.
-          runbook: docs/operate/operations.md#restart
+          runbook: docs/operate/runbook.md#restart
 
       - alert: PinchainNodeNotReady
         expr: pinchain_ready == 0
@@ -17,7 +17,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node is catching up or cut off, and refuses reads.
-          runbook: docs/operate/operations.md#not-ready
+          runbook: docs/operate/runbook.md#not-ready
 
       # With a scrape interval of 1m the first range has one sample, so idelta compares the last two.
       - alert: PinchainBlocksStalled
@@ -26,7 +26,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The node finalizes no blocks.
-          runbook: docs/operate/operations.md#not-ready
+          runbook: docs/operate/runbook.md#not-ready
 
       # Followers do not export pinchain_term.
       - alert: PinchainQuorumAtRisk
@@ -35,7 +35,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node reaches {{ $value }} validators, itself included, which is no more than a quorum.
-          runbook: docs/operate/operations.md#not-ready
+          runbook: docs/operate/runbook.md#not-ready
 
       # A restart of the leader causes one change, and a rolling restart a few.
       - alert: PinchainFrequentLeaderChanges
@@ -43,7 +43,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: '{{ $value | printf "%.0f" }} leaders were replaced within 5 minutes.'
-          runbook: docs/operate/operations.md#frequent-leader-changes
+          runbook: docs/operate/runbook.md#frequent-leader-changes
 
       - alert: PinchainNoExternalPeers
         expr: pinchain_external_peers == 0
@@ -51,7 +51,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node reaches none of its external peers.
-          runbook: docs/operate/operations.md#stalled-pin
+          runbook: docs/operate/runbook.md#stalled-pin
 
       - alert: PinchainExternalPeerRolledBack
         expr: pinchain_external_peer_problems{kind="rolled_back"} > 0
@@ -74,7 +74,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The external tip has not moved for {{ $value | humanizeDuration }}.
-          runbook: docs/operate/operations.md#stalled-pin
+          runbook: docs/operate/runbook.md#stalled-pin
 
       # The default pin_lag, plus the blocks of 30 s.
       - alert: PinchainPinStalled
@@ -83,14 +83,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The pin is {{ $value }} blocks below the external tip.
-          runbook: docs/operate/operations.md#stalled-pin
+          runbook: docs/operate/runbook.md#stalled-pin
 
       - alert: PinchainDeepReorg
         expr: increase(pinchain_deep_reorgs_total[15m]) > 0
         labels: { severity: critical }
         annotations:
           summary: A deep reorg may have removed credited deposits and anchors.
-          runbook: docs/operate/operations.md#deep-reorg
+          runbook: docs/operate/runbook.md#deep-reorg
 
       - alert: PinchainSuperfinalityStalled
         expr: >-
@@ -100,7 +100,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: No block has become superfinal for 24 external blocks and 7 minutes.
-          runbook: docs/operate/operations.md#empty-anchor-wallet
+          runbook: docs/operate/runbook.md#empty-anchor-wallet
 
       # The gauge is 0 for a few seconds after each rise of the fee.
       - alert: PinchainAnchorsRefused
@@ -117,7 +117,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The anchor wallet holds {{ $value }} satoshis.
-          runbook: docs/operate/operations.md#empty-anchor-wallet
+          runbook: docs/operate/runbook.md#empty-anchor-wallet
 
       - alert: PinchainRulesVersionOutdated
         expr: pinchain_rules_version < pinchain_max_rules_version and pinchain_ready == 1
@@ -125,21 +125,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The network runs rules version {{ $value }}, and keeps the bugs that later versions fix.
-          runbook: docs/operate/operations.md#outdated-rules-version
+          runbook: docs/operate/runbook.md#outdated-rules-version
 
       - alert: PinchainAnchorConflict
         expr: pinchain_anchor_conflicts > 0
         labels: { severity: critical }
         annotations:
           summary: A quorum has signed and anchored a second history.
-          runbook: docs/operate/operations.md#anchor-conflict
+          runbook: docs/operate/runbook.md#anchor-conflict
 
       - alert: PinchainEquivocation
         expr: delta(pinchain_equivocating_validators[1h]) > 0
         labels: { severity: critical }
         annotations:
           summary: A validator has signed conflicting votes.
-          runbook: docs/operate/operations.md#equivocation
+          runbook: docs/operate/runbook.md#equivocation
 
       - alert: PinchainHistoryMissing
         expr: pinchain_history_missing == 1
@@ -147,7 +147,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node has lacked some of its history for an hour.
-          runbook: docs/operate/operations.md#missing-history
+          runbook: docs/operate/runbook.md#missing-history
 
       - alert: PinchainFewArchives
         expr: pinchain_few_archives == 1
@@ -155,7 +155,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Too few nodes keep the history that this node prunes.
-          runbook: docs/operate/operations.md#too-few-archives
+          runbook: docs/operate/runbook.md#too-few-archives
 
       - alert: PinchainDiskAlmostFull
         expr: >-
@@ -165,7 +165,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.directory }} has {{ $value | humanize1024 }}B free: it is almost full, or will be within a day."
-          runbook: docs/operate/operations.md#low-disk-space
+          runbook: docs/operate/runbook.md#low-disk-space
 
       - alert: PinchainSlowReceipts
         expr: histogram_quantile(0.99, rate(pinchain_receipt_latency_seconds_bucket[5m])) > 1
@@ -173,7 +173,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The p99 time from submission to receipt is {{ $value | humanizeDuration }}.
-          runbook: docs/operate/operations.md#slow-receipts
+          runbook: docs/operate/runbook.md#slow-receipts
 
       - alert: PinchainRefusingTransactions
         expr: avg_over_time(pinchain_pool_refusing[5m]) > 0.25
@@ -181,7 +181,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Blocks are full, and the node refuses some transactions {{ $value | humanizePercentage }} of the time.
-          runbook: docs/operate/operations.md#refused-transactions
+          runbook: docs/operate/runbook.md#refused-transactions
 
       # Under light load the fixed cost of each block dominates, so the work must be a tenth of the rates.
       - alert: PinchainSlowerThanNetwork
@@ -190,4 +190,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: 'The node takes {{ $value | printf "%.1f" }} times as long to execute blocks as the work rates of its network assume.'
-          runbook: docs/operate/operations.md#slow-execution
+          runbook: docs/operate/runbook.md#slow-execution

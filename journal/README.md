@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each key design decision: the problem, the options with their numbers, what failed, and the choice.
-An entry describes the code and the measurements of its time. [The manual](../README.md#documentation) describes the present.
+An entry describes the code and the measurements of its time. [The manual](../docs/README.md) describes the present.
 
 | Area | Entries |
 |---|---|

@@ -8,7 +8,7 @@ it [amplified overloads](overload.md).
 
 ## Design
 
-`client.MultiClient` now holds all of it; [the manual](../../docs/reference/rpc.md#several-nodes) has the rules.
+`client.MultiClient` now holds all of it; [the manual](../../docs/build/sending.md#several-nodes) has the rules.
 
 | Choice | Alternative, and why not |
 |---|---|

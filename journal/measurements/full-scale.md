@@ -144,7 +144,7 @@ The lost VMs had filled their memory with page cache. Since we keep 1.2 GB free 
 
 ## Catch-up at full size
 
-`catchup-full.toml` ran four times on 7 four-core VMs with 24 GB of free disk and an 8 GiB durable disk. [The manual](../../docs/operate/catch-up.md#at-full-size) has the figures and
+`catchup-full.toml` ran four times on 7 four-core VMs with 24 GB of free disk and an 8 GiB durable disk. [The manual](catch-up.md#at-full-size) has the figures and
 the disk budget. The required figures are met, but **the scenario still fails**: it also bounds answering by replay at 10 minutes.
 
 | Commit | Result | Consequence |
@@ -185,7 +185,7 @@ background. On these disks, reading the index's runs takes most of the time inst
 | From 10 s after a ramp to 9,000 tx/s | 402 | 828 | | |
 
 The ramp saturates the network at 5,200 receipts a second, and it refuses the rest. The returning validator, in the first region, voted after 25 s and answered after 196 s.
-A return after 20,000 external blocks was [measured on 7 machines](../../docs/operate/catch-up.md#at-full-size) only.
+A return after 20,000 external blocks was [measured on 7 machines](catch-up.md#at-full-size) only.
 
 ### The slowest 1%
 

@@ -119,7 +119,7 @@ func (c *proposedChange) listSubmitArguments() []string {
 	return append([]string{"submit", c.path}, c.signaturePaths...)
 }
 
-// The steps are those of "Change the network", "Leaked key" and "Rolling upgrade" in docs/operate/operations.md.
+// The steps are those of docs/operate/changes.md and docs/operate/upgrade.md.
 func TestOperatorsChangeARunningNetwork(t *testing.T) {
 	runInParallel(t)
 	nextProgramPath := buildNextRelease(t)

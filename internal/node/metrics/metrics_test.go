@@ -161,7 +161,7 @@ func (fakePool) GetStatus() mempool.Status {
 
 func (fakePool) CountLateTransactions() uint64 { return 3 }
 
-func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
+func TestAlertsAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 	recorder := NewRecorder(time.Now, slog.Default())
 	recorder.RegisterPool(fakePool{})
 	recorder.NewResourceMonitor(newTestResources(slog.Default()))
@@ -172,8 +172,14 @@ func TestAlertsAndDocumentationNameOnlyExportedMetrics(t *testing.T) {
 	for _, line := range []string{"pool_submissions 1", "pool_peer_transactions 2", "pool_refusing 1", "late_transactions_total 3"} {
 		require.Contains(t, text, "\npinchain_"+line+"\n")
 	}
+	const referencePath = "../../../docs/reference/metrics.md"
+	reference, err := os.ReadFile(referencePath)
+	require.NoError(t, err)
+	for _, match := range regexp.MustCompile(`# TYPE (pinchain_\w+)`).FindAllStringSubmatch(text, -1) {
+		require.True(t, strings.Contains(string(reference), "`"+match[1]+"`"), "%s lacks the metric %s", referencePath, match[1])
+	}
 	namePattern := regexp.MustCompile(`\bpinchain_\w+`)
-	for _, path := range []string{"../../../deploy/alerts.yml", "../../../docs/operate/operations.md"} {
+	for _, path := range []string{"../../../deploy/alerts.yml", referencePath, "../../../docs/operate/runbook.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.Subset(t, namePattern.FindAllString(text, -1), namePattern.FindAllString(string(content), -1), path)

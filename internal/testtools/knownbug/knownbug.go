@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, because it shows a bug that the README lists under "Known issues".
+// Package knownbug marks a test as expected to fail, because it shows a bug that docs/known-issues.md lists.
 package knownbug
 
 import (
