@@ -13,7 +13,6 @@ import (
 	"hash/maphash"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -61,8 +60,6 @@ type checker struct {
 	filter   *chainmodel.Filter
 	tree     *chainmodel.Tree
 	external *chainmodel.Model
-	// unspentByScript caches listUnspentOutputs.
-	unspentByScript lru.BasicLRU[scriptAtPin, []pinapi.ListedOutput]
 	// model and payouts are set by checkContracts.
 	model   *loanmodel.Model
 	payouts []*payout
@@ -74,7 +71,6 @@ func Run(ctx context.Context, paths []string, source chainmodel.Source) (*Result
 	c := &checker{
 		verdictTable: newVerdictTable(), paths: paths, source: source,
 		fingerprintSeed: maphash.MakeSeed(), filter: chainmodel.NewFilter(), tree: chainmodel.NewTree(source),
-		unspentByScript: lru.NewBasicLRU[scriptAtPin, []pinapi.ListedOutput](cachedScriptCount),
 	}
 	for _, step := range []func(context.Context) error{
 		c.loadObservations, c.loadBlocks, c.loadExternalChain, c.checkAnchors, c.checkContracts,

@@ -32,25 +32,21 @@ func (c *checker) checkContracts(ctx context.Context) error {
 			follower.isCredited[outpoint] = true
 		}
 	}
-	return record.Scan(c.paths, record.Visit(func(block *record.Block) error { return cmp.Or(follower.checkBlock(block), ctx.Err()) }))
+	return record.Scan(c.paths, record.VisitConverted(c.decodeBlock, func(block decodedBlock) error { return cmp.Or(follower.checkBlock(block), ctx.Err()) }))
 }
 
-func (c *contractChecker) checkBlock(block *record.Block) error {
+func (c *contractChecker) checkBlock(block decodedBlock) error {
 	height := block.Header.Number.Uint64()
 	pin := c.blocks[height].pin
 	c.external.SetPin(pin)
 	c.model.StartBlock(height, block.Header.Time, height > 0 && pin != c.blocks[height-1].pin)
-	transactions, err := c.decodeUserTransactions(block)
-	if err != nil {
-		return err
-	}
-	for _, transaction := range transactions {
+	for _, transaction := range block.userTransactions {
 		if transaction.call != nil {
 			c.model.Prefetch(transaction.call)
 		}
 	}
 	var queryCount uint64
-	for _, transaction := range transactions {
+	for _, transaction := range block.userTransactions {
 		c.checkNonce(transaction)
 		c.checkCredits(transaction)
 		c.addPayouts(transaction)

@@ -52,7 +52,7 @@ func (c *checker) loadBlocks(ctx context.Context) error {
 		c.addKeys(account.WatchedOutputs, nil)
 	}
 	err := record.Scan(c.paths,
-		record.Visit(func(block *record.Block) error { return cmp.Or(c.addBlock(block), ctx.Err()) }),
+		record.VisitConverted(c.decodeBlock, func(block decodedBlock) error { return cmp.Or(c.addBlock(block), ctx.Err()) }),
 		record.Visit(func(read *record.Read) error {
 			c.addKeys(read.Outpoints, read.Txids)
 			return ctx.Err()
@@ -69,16 +69,12 @@ func (c *checker) loadBlocks(ctx context.Context) error {
 	return err
 }
 
-func (c *checker) addBlock(block *record.Block) error {
+func (c *checker) addBlock(block decodedBlock) error {
 	height := uint64(len(c.blocks))
 	if block.Header.Number.Uint64() != height {
 		return fmt.Errorf("a Block entry has height %d, expected %d", block.Header.Number, height)
 	}
-	transactions, err := c.decodeUserTransactions(block)
-	if err != nil {
-		return err
-	}
-	c.checkHeader(block)
+	c.checkHeader(block.Block)
 	local := &localBlock{
 		BlockMetrics: BlockMetrics{Height: height, QueryCount: block.QueryCount, GasUsed: block.Header.GasUsed},
 		hash:         block.Hash, timestampMs: block.TimestampMs, reportedPin: block.Pin, fingerprints: make([]uint64, len(block.Transactions)),
@@ -87,12 +83,14 @@ func (c *checker) addBlock(block *record.Block) error {
 		local.lastReceipt = block.GetReceipt(index)
 		local.fingerprints[index] = c.computeFingerprint(transaction.Encoding, transaction.Sender, *local.lastReceipt)
 		if isSystemTransaction(index, transaction) {
-			if local.systemEvents, err = parseSystemEvents(transaction.Logs); err != nil {
+			events, err := parseSystemEvents(transaction.Logs)
+			if err != nil {
 				return fmt.Errorf("block %d: %w", height, err)
 			}
+			local.systemEvents = events
 		}
 	}
-	for _, transaction := range transactions {
+	for _, transaction := range block.userTransactions {
 		if call := transaction.call; call != nil {
 			c.addKeys(call.Outpoints, call.Txids)
 		}
@@ -120,19 +118,27 @@ func (t *userTransaction) String() string {
 	return fmt.Sprintf("block %d, transaction %d", t.height, t.index)
 }
 
-func (c *checker) decodeUserTransactions(block *record.Block) (transactions []*userTransaction, err error) {
+// decodedBlock is a block with its transactions other than the system transaction.
+type decodedBlock struct {
+	*record.Block
+	userTransactions []*userTransaction
+}
+
+// decodeBlock is safe for concurrent use.
+func (c *checker) decodeBlock(block *record.Block) (decodedBlock, error) {
+	var transactions []*userTransaction
 	for index, transaction := range block.Transactions {
 		if isSystemTransaction(index, transaction) {
 			continue
 		}
 		decoded := &userTransaction{Transaction: transaction, height: block.Header.Number.Uint64(), index: index}
 		if err := decoded.signed.UnmarshalBinary(transaction.Encoding); err != nil {
-			return nil, fmt.Errorf("%s: %w", decoded, err)
+			return decodedBlock{}, fmt.Errorf("%s: %w", decoded, err)
 		}
 		decoded.call, decoded.callError = loanmodel.DecodeCall(c.book, &decoded.signed)
 		transactions = append(transactions, decoded)
 	}
-	return transactions, nil
+	return decodedBlock{block, transactions}, nil
 }
 
 func (c *checker) addKeys(outpoints []pinapi.Outpoint, txids []common.Hash) {

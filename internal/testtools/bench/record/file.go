@@ -1,13 +1,10 @@
 package record
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -95,85 +92,4 @@ func checkEntryLength(length int) error {
 		return errkind.Invalidf("an entry has %d bytes, the limit is %d", length, maxEntryBytes)
 	}
 	return nil
-}
-
-// Visitor receives the entries of one type.
-type Visitor struct {
-	kind  kind
-	visit func(encoding []byte) error
-}
-
-type entryPointer[Value any] interface {
-	*Value
-	Entry
-}
-
-// Collect returns a Visitor that appends to entries.
-func Collect[Value any, Pointer entryPointer[Value]](entries *[]Pointer) Visitor {
-	return Visit(func(entry Pointer) error {
-		*entries = append(*entries, entry)
-		return nil
-	})
-}
-
-// Visit returns a Visitor that calls visit, which may retain its argument.
-func Visit[Value any, Pointer entryPointer[Value]](visit func(Pointer) error) Visitor {
-	return Visitor{Pointer(nil).getKind(), func(encoding []byte) error {
-		entry := new(Value)
-		if err := rlp.DecodeBytes(encoding, entry); err != nil {
-			return errkind.Invalidf("malformed entry: %w", err)
-		}
-		return visit(entry)
-	}}
-}
-
-// Scan streams the files at paths through visitors, in order, until one fails. It decodes only the
-// entries that have a visitor.
-func Scan(paths []string, visitors ...Visitor) error {
-	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(scanFrames(s2.NewReader(bufio.NewReader(file)), visitors), file.Close()); err != nil {
-			return fmt.Errorf("record %s: %w", path, err)
-		}
-	}
-	return nil
-}
-
-func scanFrames(stream io.Reader, visitors []Visitor) error {
-	buffer := make([]byte, len(signature))
-	if _, err := io.ReadFull(stream, buffer); err != nil {
-		return describeReadError(err)
-	}
-	if string(buffer) != signature {
-		return errkind.Invalidf("the signature is %q, expected %q", buffer, signature)
-	}
-	for {
-		var header [frameHeaderBytes]byte
-		if _, err := io.ReadFull(stream, header[:]); err != nil {
-			return describeReadError(err)
-		}
-		entryKind, length := kind(header[0]), int(binary.BigEndian.Uint32(header[1:]))
-		if err := checkEntryLength(length); err != nil || entryKind == kindEnd {
-			return err
-		}
-		buffer = slices.Grow(buffer[:0], length)[:length]
-		if _, err := io.ReadFull(stream, buffer); err != nil {
-			return describeReadError(err)
-		}
-		for _, visitor := range visitors {
-			if visitor.kind != entryKind {
-				continue
-			}
-			if err := visitor.visit(buffer); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func describeReadError(err error) error {
-	return fmt.Errorf("the file is truncated, corrupt or not a record: %w", err)
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/big"
 	"os"
@@ -35,6 +36,31 @@ func TestScanMergesFilesAndSkipsOtherKinds(t *testing.T) {
 	var submissions []*Submission
 	require.NoError(t, Scan(paths, Collect(&submissions)))
 	require.Equal(t, []*Submission{acknowledged, refused}, submissions)
+}
+
+func TestScanVisitsManyBatchesInOrderUntilAnError(t *testing.T) {
+	const entryCount, failingHeight = 2_000, 1_500
+	path := filepath.Join(t.TempDir(), "record")
+	writer, err := Create(path)
+	require.NoError(t, err)
+	for height := range uint64(entryCount) {
+		writer.Write(&Replay{Height: height, Error: string(make([]byte, batchBytes/32))})
+		writer.Write(&Fault{})
+	}
+	require.NoError(t, writer.Close())
+	var visitedCount uint64
+	err = Scan([]string{path}, VisitConverted(func(entry *Replay) (uint64, error) {
+		if entry.Height >= failingHeight {
+			return 0, fmt.Errorf("height %d fails", entry.Height)
+		}
+		return entry.Height, nil
+	}, func(height uint64) error {
+		require.Equal(t, visitedCount, height)
+		visitedCount++
+		return nil
+	}))
+	require.ErrorContains(t, err, "height 1500 fails")
+	require.EqualValues(t, failingHeight, visitedCount)
 }
 
 func TestScanRejectsEveryTruncation(t *testing.T) {

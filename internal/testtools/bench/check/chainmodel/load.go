@@ -37,7 +37,8 @@ type input struct {
 // Load reads the bodies of pins and their ancestors. The model answers at each of pins, for the
 // keys in filter, to which it adds the outputs of its scripts.
 func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spentWindow uint32) (*Model, error) {
-	model := &Model{spentWindow: spentWindow, transactions: make(map[common.Hash]*transaction), outpointsByScript: make(map[common.Hash][]pinapi.Outpoint)}
+	model := &Model{spentWindow: spentWindow, transactions: make(map[common.Hash]*transaction), outputsByScript: make(map[common.Hash][]ScriptOutput)}
+	outpointsByScript := make(map[common.Hash][]pinapi.Outpoint)
 	for batch := range slices.Chunk(listAncestors(pins), loadBatchLength) {
 		contents := make([]blockContent, len(batch))
 		group, ctx := errgroup.WithContext(ctx)
@@ -48,7 +49,7 @@ func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spe
 				if err != nil {
 					return fmt.Errorf("body of external block %s: %w", block.Hash, err)
 				}
-				contents[index] = filterBlock(body, filter)
+				contents[index] = filterBlock(block, body, filter)
 				return nil
 			})
 		}
@@ -56,7 +57,7 @@ func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spe
 			return nil, err
 		}
 		for index, block := range batch {
-			model.addTransactions(block, contents[index].transactions, filter)
+			model.addTransactions(block, contents[index].transactions, filter, outpointsByScript)
 		}
 		var filtering sync.WaitGroup
 		for index := range contents {
@@ -68,6 +69,9 @@ func Load(ctx context.Context, source Source, pins []*Block, filter *Filter, spe
 		for index, block := range batch {
 			model.addSpends(block, contents[index])
 		}
+	}
+	for scriptHash, outpoints := range outpointsByScript {
+		model.indexScript(scriptHash, outpoints)
 	}
 	return model, nil
 }
@@ -86,18 +90,21 @@ func listAncestors(tips []*Block) (blocks []*Block) {
 	return blocks
 }
 
-func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
+func filterBlock(block *Block, body *wire.MsgBlock, filter *Filter) blockContent {
 	content := blockContent{transactions: make(map[common.Hash]*transaction)}
 	for index, message := range body.Transactions {
 		for inputIndex, source := range message.TxIn {
 			spent := pinapi.Outpoint{Txid: bitcoin.ToDisplayOrder(source.PreviousOutPoint.Hash), Vout: source.PreviousOutPoint.Index}
 			content.inputs = append(content.inputs, input{spent, uint32(index), uint32(inputIndex)})
 		}
-		txid, kept := common.Hash(bitcoin.ToDisplayOrder(message.TxHash())), &transaction{isCoinbase: index == 0}
+		txid, kept := common.Hash(bitcoin.ToDisplayOrder(message.TxHash())), &transaction{}
 		content.txids, kept.txidSuffix = append(content.txids, txid), [4]byte(txid[txidPrefixBytes:])
 		for vout, output := range message.TxOut {
 			if scriptHash := sha256.Sum256(output.PkScript); filter.scriptHashes[scriptHash] || filter.hasOutpoint(pinapi.Outpoint{Txid: txid, Vout: uint32(vout)}) {
-				kept.addOutput(uint32(vout), output, scriptHash)
+				kept.outputs = append(kept.outputs, Output{
+					transaction: kept, firstCreator: block, vout: uint32(vout), isCoinbase: index == 0, isUnspendable: isUnspendable(output.PkScript),
+					value: uint64(output.Value), scriptHash: scriptHash,
+				})
 				content.transactions[txid] = kept
 			}
 		}
@@ -105,19 +112,17 @@ func filterBlock(body *wire.MsgBlock, filter *Filter) blockContent {
 	return content
 }
 
-func (t *transaction) addOutput(vout uint32, output *wire.TxOut, scriptHash common.Hash) {
-	script := output.PkScript
-	isUnspendable := len(script) > txscript.MaxScriptSize || bytes.HasPrefix(script, []byte{txscript.OP_RETURN})
-	t.outputs = append(t.outputs, Output{transaction: t, vout: vout, isUnspendable: isUnspendable, value: uint64(output.Value), scriptHash: scriptHash})
+func isUnspendable(script []byte) bool {
+	return len(script) > txscript.MaxScriptSize || bytes.HasPrefix(script, []byte{txscript.OP_RETURN})
 }
 
-func (m *Model) addTransactions(block *Block, transactions map[common.Hash]*transaction, filter *Filter) {
+func (m *Model) addTransactions(block *Block, transactions map[common.Hash]*transaction, filter *Filter, outpointsByScript map[common.Hash][]pinapi.Outpoint) {
 	for txid, created := range transactions {
 		if m.transactions[txid] == nil {
 			m.transactions[txid] = created
 			for _, output := range created.outputs {
 				if outpoint := (pinapi.Outpoint{Txid: txid, Vout: output.vout}); filter.scriptHashes[output.scriptHash] {
-					m.outpointsByScript[output.scriptHash] = append(m.outpointsByScript[output.scriptHash], outpoint)
+					outpointsByScript[output.scriptHash] = append(outpointsByScript[output.scriptHash], outpoint)
 					filter.AddOutpoint(outpoint)
 				}
 			}

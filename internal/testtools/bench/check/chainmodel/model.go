@@ -33,7 +33,6 @@ type Answer struct {
 }
 
 type transaction struct {
-	isCoinbase bool
 	// txidSuffix has the bytes of the txid that an output ID omits.
 	txidSuffix [4]byte
 	// blocks has the blocks that contain the transaction, on all branches.
@@ -44,9 +43,12 @@ type transaction struct {
 
 // Output is the history of an output on all branches. A nil *Output is absent at every pin.
 type Output struct {
-	transaction   *transaction
+	transaction *transaction
+	// firstCreator is transaction.blocks[0], so that a query of an output that no reorg has moved has one cache miss.
+	firstCreator  *Block
 	spends        []spend
 	vout          uint32
+	isCoinbase    bool
 	isUnspendable bool
 	value         uint64
 	scriptHash    common.Hash
@@ -62,8 +64,8 @@ func (o *Output) GetOutpoint(id common.Hash) pinapi.Outpoint {
 type Model struct {
 	spentWindow  uint32
 	transactions map[common.Hash]*transaction
-	// outpointsByScript has the outputs of the scripts in the filter.
-	outpointsByScript map[common.Hash][]pinapi.Outpoint
+	// outputsByScript has the outputs of the scripts in the filter, in the order of IterateUnspentOutputs.
+	outputsByScript map[common.Hash][]ScriptOutput
 	// chain has the pin and its ancestors, by height.
 	chain []*Block
 }
@@ -112,13 +114,16 @@ func (m *Model) GetAnswer(output *Output) Answer {
 	if output == nil {
 		return Answer{}
 	}
-	creator := m.findPinnedBlock(output.transaction.blocks)
+	creator := output.firstCreator
+	if !m.hasAncestor(creator) {
+		creator = m.findPinnedBlock(output.transaction.blocks)
+	}
 	if creator == nil {
 		return Answer{}
 	}
 	pinHeight := m.GetPinHeight()
 	answer := Answer{
-		Status: StatusUnspent, IsCoinbase: output.transaction.isCoinbase, Height: creator.Height,
+		Status: StatusUnspent, IsCoinbase: output.isCoinbase, Height: creator.Height,
 		Confirmations: pinHeight - creator.Height + 1, Value: output.value, ScriptHash: output.scriptHash,
 	}
 	var windowStart uint32
@@ -153,10 +158,15 @@ func (m *Model) GetConfirmations(txid common.Hash) uint32 {
 	return 0
 }
 
+// hasAncestor reports whether block is the pin or one of its ancestors.
+func (m *Model) hasAncestor(block *Block) bool {
+	return int(block.Height) < len(m.chain) && m.chain[block.Height] == block
+}
+
 // findPinnedBlock returns the one of blocks that is on the pinned chain, or nil.
 func (m *Model) findPinnedBlock(blocks []*Block) *Block {
 	for _, block := range blocks {
-		if int(block.Height) < len(m.chain) && m.chain[block.Height] == block {
+		if m.hasAncestor(block) {
 			return block
 		}
 	}
