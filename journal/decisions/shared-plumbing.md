@@ -30,3 +30,6 @@ The follower could use the observer's scheduler only with a body store and an in
 | Queue limiters | The RPC server's limiters became `fairshare`. The queues for sender recovery and for peers' requests remain separate, because they admit by tip and order by validator. They were not compared with `fairshare`. |
 | JSON-RPC client | go-ethereum's, except for receipt proofs. Reading those directly [halves the time](receipt-path.md#changes) to deliver a block's receipts over a WebSocket. |
 | Rate limiters | `golang.org/x/time/rate`, with two exceptions. The consensus machine limits its replies with integers, because it may not depend on floating point. The client's retry budget refills with receipts, not with time. |
+| Asking every peer | One, `peerpoll`, for snapshots, history reports and new checkpoint votes. It sends its requests before the caller iterates, so the checkpoint tracker signs its own vote meanwhile. The readiness rounds and the clock use one-way messages, not requests. |
+| Backoff | `concurrency.Backoff`, for the mesh, epoch discovery, external peers and `peerpoll`. The observer's scheduler keeps its own, because it is a state machine. The client's hedge delay and the load generator's retries double a delay whose start depends on the request. |
+| Checksummed state file | `statefile` for every new one. The anchor wallet and the lending services' state keep their own code: released files have two other layouts, and the second is in gob. A conversion would need both readers anyway. |

@@ -164,7 +164,8 @@ func (p *peer) sendMessage(message wire.Message) bool {
 func (s *Set) runPeer(ctx context.Context, p *peer) error {
 	// A connection is logged at the start and after a warning, so a peer that keeps disconnecting costs few lines.
 	connectedLevel, warningTime := slog.LevelInfo, time.Time{}
-	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+	var backoff concurrency.Backoff
+	for {
 		c, err := dialPeer(ctx, s.config.Dial, p, s.config.Params.Net)
 		if err == nil {
 			s.config.Logger.Log(ctx, connectedLevel, "connected to external peer", "peer", p.address,
@@ -173,7 +174,7 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 			startTime := time.Now()
 			err = s.newSession(c).run(ctx)
 			if time.Since(startTime) > maxReconnectDelay {
-				delay = minReconnectDelay
+				backoff = concurrency.Backoff{}
 			}
 		}
 		if errors.Is(err, errLocalFailure) {
@@ -191,7 +192,7 @@ func (s *Set) runPeer(ctx context.Context, p *peer) error {
 			level, connectedLevel, warningTime = slog.LevelWarn, slog.LevelInfo, time.Now()
 		}
 		s.config.Logger.Log(ctx, level, "no connection to external peer; retrying", "peer", p.address, "error", err)
-		if !concurrency.Sleep(ctx, delay) {
+		if !concurrency.Sleep(ctx, backoff.NextDelay(minReconnectDelay, maxReconnectDelay)) {
 			return nil
 		}
 	}
