@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -48,17 +50,28 @@ func (v *Verifier) checkCertificates(firstIndex int) {
 }
 
 // FollowEndAnchors verifies the pending anchors of later epochs without any header, for FindFirstAnchor. It takes the
-// earliest end anchor of each epoch. ResolveAnchors must not follow.
-func (v *Verifier) FollowEndAnchors(ctx context.Context, source EpochSource) error {
+// earliest end anchor of each epoch, and its proof from the first of sources that has a valid one. ResolveAnchors must not follow.
+func (v *Verifier) FollowEndAnchors(ctx context.Context, sources ...EpochSource) error {
 	for {
 		index := slices.IndexFunc(v.Pending, func(a Anchor) bool { return a.isEnd() && a.Epoch == v.getEpoch().Epoch() })
 		if index < 0 {
 			return nil
 		}
-		if err := v.endEpoch(ctx, source, v.Pending[index]); err != nil {
+		if err := v.endEpochWithAnySource(ctx, sources, v.Pending[index]); err != nil {
 			return err
 		}
 	}
+}
+
+func (v *Verifier) endEpochWithAnySource(ctx context.Context, sources []EpochSource, end Anchor) (failures error) {
+	for _, source := range sources {
+		err := v.endEpoch(ctx, source, end)
+		if err == nil || errors.Is(err, ErrContradiction) {
+			return err
+		}
+		failures = errors.Join(failures, err)
+	}
+	return cmp.Or(failures, errors.New("there is no source of epoch proofs"))
 }
 
 // endEpoch starts the epoch that follows end, with the proof from source.

@@ -118,6 +118,13 @@ func TestEpochsSurviveARestartAndFollowAReorg(t *testing.T) {
 	}
 }
 
+// garbageSource supplies an undecodable proof.
+type garbageSource struct{}
+
+func (garbageSource) GetEpochProofs(context.Context, uint64, uint64) ([]hexutil.Bytes, error) {
+	return []hexutil.Bytes{{1}}, nil
+}
+
 func TestFirstAnchorOfALaterEpochIsFoundWithoutHeaders(t *testing.T) {
 	f := newFixture(t)
 	honest := epochHistory{newHistory(50), []*protocoltest.Fixture{f.Fixture.Fixture}}.changeKeys(t, 20, 4)
@@ -126,7 +133,9 @@ func TestFirstAnchorOfALaterEpochIsFoundWithoutHeaders(t *testing.T) {
 	prover := f.scanDeepAnchors()
 	_, isFound := prover.FindFirstAnchor(30)
 	require.False(t, isFound)
-	require.NoError(t, prover.FollowEndAnchors(t.Context(), epochHistory{epochs: honest.epochs}))
+	withholding := epochHistory{epochs: honest.epochs[:1]}
+	require.ErrorIs(t, prover.FollowEndAnchors(t.Context(), withholding, garbageSource{}), errkind.ErrUnavailable)
+	require.NoError(t, prover.FollowEndAnchors(t.Context(), withholding, garbageSource{}, epochHistory{epochs: honest.epochs}))
 	found, _ := prover.FindFirstAnchor(30)
 	require.Equal(t, honest.getBlock(40), found.Checkpoint)
 }

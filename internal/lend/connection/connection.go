@@ -16,6 +16,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -76,13 +77,12 @@ func (c *Group) GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, e
 	})
 }
 
-// GetEpochProofs takes any node's answer, because the caller verifies it.
-func (c *Group) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
-	return lend.QueryAnyNode(ctx, c, func(ctx context.Context, node lend.Node) ([]hexutil.Bytes, error) {
-		return callMember(ctx, node.(memberNode), func(ctx context.Context, c *client.Client) ([]hexutil.Bytes, error) {
-			return c.GetEpochProofs(ctx, firstEpoch, count)
-		})
-	})
+// ListEpochSources returns each node, so that a caller that verifies the proofs can skip one that withholds or forges them.
+func (c *Group) ListEpochSources() (sources []verify.EpochSource) {
+	for index := range c.urls {
+		sources = append(sources, memberNode{c.nodes, index, c.Verifier(), readTimeout})
+	}
+	return sources
 }
 
 // memberNode reads from the node at index. Its sends prefer that node, and fail over.
@@ -166,5 +166,11 @@ func (m memberNode) PendingNonceAt(ctx context.Context, account common.Address) 
 func (m memberNode) StorageAt(ctx context.Context, account common.Address, key common.Hash, number *big.Int) ([]byte, error) {
 	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]byte, error) {
 		return c.StorageAt(ctx, account, key, number)
+	})
+}
+
+func (m memberNode) GetEpochProofs(ctx context.Context, firstEpoch, count uint64) ([]hexutil.Bytes, error) {
+	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]hexutil.Bytes, error) {
+		return c.GetEpochProofs(ctx, firstEpoch, count)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client"
+	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
@@ -153,3 +154,6 @@ func convertToRPCError(err error) error {
 func (*Node) GetEpochProofs(context.Context, uint64, uint64) ([]hexutil.Bytes, error) {
 	return nil, nil
 }
+
+// ListEpochSources implements reconcile.PinSource.
+func (n *Node) ListEpochSources() []verify.EpochSource { return []verify.EpochSource{n} }

@@ -60,9 +60,9 @@ type Entry struct {
 	Result   Result
 }
 
-// PinSource is the part of *client.Client that dates a payout by its anchor or its pin.
+// PinSource is the part of *connection.Group that dates a payout by its anchor or its pin.
 type PinSource interface {
-	verify.EpochSource
+	ListEpochSources() []verify.EpochSource
 	GetPin(ctx context.Context, block pinapi.BlockID) (pinapi.Pin, error)
 }
 
@@ -120,7 +120,7 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	cursor.Height = config.GetSkippedHeight() // The scan starts at that ancestor of the pin.
 	tip, err := config.Chain.Scan(ctx, &cursor, s)
 	if err == nil {
-		err = s.anchors.FollowEndAnchors(ctx, config.Pins)
+		err = s.anchors.FollowEndAnchors(ctx, config.Pins.ListEpochSources()...)
 	}
 	if err != nil {
 		return Report{}, err
