@@ -50,7 +50,7 @@ type Input struct {
 	Faults []fault.Result
 }
 
-// Report is the content of a report file. docs/testing/benchmark.md defines its fields.
+// Report is the content of a report file. docs/testing/report.md defines its fields.
 type Report struct {
 	FormatVersion      int       `json:"format_version"`
 	Passed             bool      `json:"passed"`

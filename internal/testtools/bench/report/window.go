@@ -7,7 +7,7 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
 )
 
-// Window has the figures of one scenario.Window. docs/testing/benchmark.md defines them.
+// Window has the figures of one scenario.Window. docs/testing/report.md defines them.
 type Window struct {
 	Name string `json:"name"`
 	Figures
