@@ -2,6 +2,7 @@
 package docs
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"net/url"
@@ -82,8 +83,13 @@ func (d *document) addAnchor(heading string) {
 
 func parseSource(filePath string, content []byte) document {
 	parsed := document{path: filePath, baseDirectory: "."}
-	for _, match := range pageReference.FindAllSubmatch(content, -1) {
-		parsed.links = append(parsed.links, string(match[1]))
+	for line := range bytes.Lines(content) {
+		if !bytes.Contains(line, []byte(".md")) { // This is much faster than pageReference.
+			continue
+		}
+		for _, match := range pageReference.FindAllSubmatch(line, -1) {
+			parsed.links = append(parsed.links, string(match[1]))
+		}
 	}
 	return parsed
 }

@@ -25,6 +25,8 @@ func listSubcommands(command *cobra.Command) []*cobra.Command {
 }
 
 func writeCommand(page *strings.Builder, command *cobra.Command, headingPrefix string) {
+	// This call adds the inherited flags to command, so it must precede UseLine, which appends "[flags]" if there are any.
+	hasInheritedFlags := command.HasAvailableInheritedFlags()
 	description := strings.TrimSpace(cmp.Or(command.Long, command.Short+"."))
 	fmt.Fprintf(page, "\n%s %s\n\n%s\n\n```\n%s\n```\n", headingPrefix, command.CommandPath(), description, command.UseLine())
 	if command.Example != "" {
@@ -32,7 +34,7 @@ func writeCommand(page *strings.Builder, command *cobra.Command, headingPrefix s
 	}
 	writeFlagTable(page, "Flag", command.LocalNonPersistentFlags())
 	writeFlagTable(page, "Flag, also of each subcommand", command.PersistentFlags())
-	if command.HasAvailableInheritedFlags() {
+	if hasInheritedFlags {
 		fmt.Fprintf(page, "\nIt also takes the flags of %s.\n", formatCommandLink(command.Parent()))
 	}
 	writeSubcommandTable(page, command)

@@ -25,7 +25,12 @@ func RequireCurrent(t *testing.T, path, content string) {
 	}
 	actual, err := os.ReadFile(path)
 	require.NoError(t, err)
-	require.Equal(t, strings.Split(expected, "\n"), strings.Split(string(actual), "\n"), "%s is outdated: run `make docs`", path)
+	// Compare by line, so that a failure does not print the whole page.
+	expectedLines, actualLines := strings.Split(expected, "\n"), strings.Split(string(actual), "\n")
+	for index := range min(len(expectedLines), len(actualLines)) {
+		require.Equal(t, expectedLines[index], actualLines[index], "%s:%d is outdated: run `make docs`", path, index+1)
+	}
+	require.Equal(t, len(expectedLines), len(actualLines), "%s has an outdated line count: run `make docs`", path)
 }
 
 var (
