@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// These delays are those of the example in docs/reference/rpc.md. A bot keeps the first.
+	// These delays are those of the example in docs/build/sending.md. A bot keeps the first.
 	directRetryDelay   = 200 * time.Millisecond
 	maxStockRetryDelay = 3 * time.Second
 	// directAttemptTimeout moves a transaction away from a node that hangs, if its account can fail over.
