@@ -112,7 +112,7 @@ left 26 GB for everything else, and saturated one read worker with `eth_call` ba
 | `MADV_RANDOM` while the tables exceed the available memory, except during a merge or an export (kept) | 14,200 | 0.56 |
 
 `MADV_RANDOM` at every size was rejected on paper: after a power loss, an index that fits would load in 4 KiB reads, and without huge pages. A batch still waits
-for its page faults one at a time. Issuing them together is the next gain. With the index in the page cache, [a call costs the same](../../docs/performance.md#reads) at 292 million as at 2 million.
+for its page faults one at a time. Issuing them together is the next gain. With the index in the page cache, [a call costs the same](../measurements/figures-of-earlier-commits.md#reads) at 292 million as at 2 million.
 
 ### Overlapping the reads
 

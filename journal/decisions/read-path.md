@@ -3,7 +3,7 @@
 ## Problem
 
 Reads had been measured only as 1,000 cheap requests a second, which changed nothing. `reads.toml`, `read-flood.toml` and `BenchmarkHistory` now cover expensive
-ones, and [the manual](../../docs/performance.md#reads) has their results. They showed two gaps. Each pair below is one run of each version, on one 32-core EPYC VM.
+ones, and [another entry](../measurements/figures-of-earlier-commits.md#reads) has their results. They showed two gaps. Each pair below is one run of each version, on one 32-core EPYC VM.
 
 ## A flood starved execution
 

@@ -127,7 +127,7 @@ but it also lengthens the costliest block. A cheaper view for a large payload wo
 | 7 validators | One VM was lost, and there was no report. |
 | 4 validators, `b767d63` | One VM was lost. Minute 29 had a p99 of 1,090 ms, and the generator sent 363 ms late. |
 | 4 validators, `0fba7df` | Minutes 29 and 36 had 1,322 and 2,379 ms, and the generator sent 565 and 1,277 ms late. The other minutes had 380 to 566 ms. |
-| 4 validators, `da78a1c` | Passed. [The manual](../../docs/performance.md#45-minutes) has the figures. |
+| 4 validators, `da78a1c` | Passed. [Another entry](figures-of-earlier-commits.md#45-minutes) has the figures. |
 
 **We had blamed the coordinator, which shared the generator's VM.** The third run gave the generator its own, and it stalled in the same minute. Its samples were in one slice, which `append` grows by a
 quarter under a mutex. For 40-byte samples at 3,000 a second, that predicts copies of 207 and 259 MB at 1,694 and 2,126 s; the stalls began at 1,695 and 2,127 s. The samples are now in chunks.

@@ -152,6 +152,15 @@ Up to the 90%, a machine is late because it is in region c.
 | **12,000/s** | **1,601 / infinite** | **8,362** | 11,629; 108 | **10** |
 | Back at 3,000/s: 0 to 10 s; 10 to 20 s; later | p50 3,301; 241; 222 / 351 | 5,356; 5,970; 3,009 | 5,779; 749; 0 | 6; 0; 0 |
 
+The report also has these figures. A window has only 3 to 12 moves of the pin, so the p99 of their delay is the maximum.
+
+| Window | Pin delay p99, ms | Superfinal p99, external blocks | Longest block gap, ms | Highest memory, MiB | Queries a block |
+|---|---|---|---|---|---|
+| The three healthy ones | 403 to 462 | 10 to 13 | 182 | 2,663 | About 26,000 |
+| The two with liars | 1,000; 633 | 12 | 799 | 3,134 | |
+| 6,000/s | 455 | 11 | 161 | 3,634 | 52,510 |
+| 12,000/s and the recovery | At most 825 | At most 12 | 577 | 5,105; the second highest validator had 3,962 | |
+
 Every promise that the run exercised held, over 938,000 receipts and 76 million answers. **`script_answers` covers only its first 7,032 answers.** That check sorted all outputs of a script for each read,
 and had run for minutes when we made its function return at once with a debugger, so that the report could be written. The checker now computes a script once for each pin. That has not been timed at this size.
 
