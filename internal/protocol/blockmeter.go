@@ -14,6 +14,9 @@ const (
 	skipAllowanceDivisor = 4
 	// countMarginDivisor gives the share of limits.transaction_count that a full block may leave unused.
 	countMarginDivisor = 16
+	// saturationDivisor gives the share of the rates from which a saturated block is full. A leader that delays its
+	// acknowledgements fills the window from about the same load on, so a false claim gains it nothing.
+	saturationDivisor = 2
 )
 
 // List identifies one of the two lists of transactions in a payload.
@@ -78,6 +81,9 @@ type BlockMeter struct {
 	paid, charged                 *WorkTally
 	skipAllowance                 Work
 	gasUsed, byteCount, paidCount uint64
+	// unacknowledgedCount includes this block.
+	unacknowledgedCount Height
+	isSaturated         bool
 }
 
 // BeginBlock returns the meter of the block at timestamp that follows parent and acknowledges acknowledgedHeight.
@@ -95,11 +101,19 @@ func (c *Capacity) BeginBlock(parent Balance, timestamp Timestamp, acknowledgedH
 		Height: parent.Height + 1, Timestamp: timestamp, TipLead: parent.TipLead,
 		Remaining: parent.Remaining.Add(c.WorkPerMillisecond.Scale(m.elapsedMilliseconds)).limitTo(c.MaxBudget),
 	}
+	m.unacknowledgedCount = m.initial.Height - min(acknowledgedHeight, parent.Height)
 	for _, entry := range parent.Window {
 		if entry.Height > acknowledgedHeight {
 			m.initial.Window, m.windowRoom = append(m.initial.Window, entry), m.windowRoom.Subtract(entry.Paid)
 		}
 	}
+	return m
+}
+
+// BeginPayload is BeginBlock for a complete payload.
+func (c *Capacity) BeginPayload(parent Balance, payload *Payload) *BlockMeter {
+	m := c.BeginBlock(parent, payload.Timestamp, payload.AcknowledgedHeight)
+	m.isSaturated = payload.IsSaturated
 	return m
 }
 
@@ -172,13 +186,20 @@ func (m *BlockMeter) AddSkipped(entry Entry) Work {
 }
 
 // IsFull reports whether the block is full if it ends here: less than half of Capacity.MaxBudget is left of the budget
-// or of the window, or paid entries have reached the limit on gas, bytes or count.
+// or of the window, or paid entries have reached the limit on gas, bytes or count, or a saturated leader uses half of the rates.
 func (m *BlockMeter) IsFull() bool {
 	limits := m.capacity.Limits
-	return m.capacity.isDepleted(m.GetRoom()) ||
+	return m.capacity.isDepleted(m.GetRoom()) || m.isSaturated && m.reachesSaturatedRate() ||
 		isLimitReached(m.gasUsed, limits.Gas, params.MaxTxGas) ||
 		isLimitReached(m.byteCount, limits.TransactionBytes, maxTransactionBytes) ||
 		isLimitReached(m.paidCount, limits.TransactionCount, 1+limits.TransactionCount/countMarginDivisor)
+}
+
+// reachesSaturatedRate also accepts the mean of the unacknowledged blocks, because validation yields transactions in batches.
+func (m *BlockMeter) reachesSaturatedRate() bool {
+	c := m.capacity
+	meanCost := c.ComputeCost(c.ComputeWork(c.Window).Subtract(m.GetWindowRoom())) / time.Duration(m.unacknowledgedCount)
+	return max(c.ComputeCost(m.paid.Sum), meanCost) >= convertMilliseconds(m.elapsedMilliseconds)/saturationDivisor
 }
 
 // BuildReport returns what the header records if the block ends here, apart from WorkReport.ParallelClasses.

@@ -102,7 +102,7 @@ func (p payloadParts) encodeWithoutTransactions() []byte {
 
 // isCanonical reports whether p omits the optional fields that the encoding of decoded does. The RLP decoder accepts them as zeros.
 func (p payloadParts) isCanonical(decoded *Payload) bool {
-	isSet := []bool{decoded.Change != nil, decoded.Acknowledgement != nil, decoded.TurnCount != 0, len(decoded.SenderHints) > 0}
+	isSet := []bool{decoded.Change != nil, decoded.Acknowledgement != nil, decoded.TurnCount != 0, len(decoded.SenderHints) > 0, decoded.IsSaturated}
 	count, _ := rlp.CountValues(p.trailingFields) // They have been decoded.
 	return (count == 0 || isSet[count-1]) && bytes.HasPrefix(p.leadingFields, MustEncodeRLP(&decoded.PayloadHeader))
 }

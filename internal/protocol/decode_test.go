@@ -75,6 +75,18 @@ func TestSenderHintsNeedRulesVersion4AndOneElementForEachTransaction(t *testing.
 	}
 }
 
+func TestClaimOfSaturationHasOneEncoding(t *testing.T) {
+	payload := newFullPayload(t)
+	payload.RulesVersion, payload.IsSaturated = protocol.MinWindowRulesVersion, true
+	encoding := payload.Seal().Encoding
+	decoded, err := protocol.DecodePayload(encoding)
+	require.NoError(t, err)
+	require.True(t, decoded.IsSaturated)
+	encoding[len(encoding)-1] = 0x80 // The RLP of false.
+	_, err = protocol.DecodePayload(encoding)
+	require.ErrorContains(t, err, "its canonical encoding omits")
+}
+
 func FuzzDecodePayload(f *testing.F) {
 	network := protocoltest.NewFixture(f, 4, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = 1024 }).Network
 	seed := newFullPayload(f).Seal().Encoding

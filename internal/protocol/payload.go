@@ -141,6 +141,8 @@ type Payload struct {
 	// SenderHints is empty, or has a senderhint.Hint for each transaction, which may be zero. A wrong hint is valid:
 	// it only denies WorkRates.HintDiscount to its batch.
 	SenderHints []byte `rlp:"optional"`
+	// IsSaturated is the leader's claim that it receives transactions faster than it validates them. See BlockMeter.IsFull.
+	IsSaturated bool `rlp:"optional"`
 }
 
 // CountTipEntries returns the length of the tip list.

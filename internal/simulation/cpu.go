@@ -32,6 +32,8 @@ type Machine struct {
 	Speed float64
 	// LinkMegabits is the bandwidth in each direction, for one second. Zero selects 1 Gbit/s.
 	LinkMegabits int
+	// ValidationWait is the time for which a validation of a peer's transaction waits for locks and for the scheduler.
+	ValidationWait time.Duration
 }
 
 // workerPool stands for goroutines that take jobs from one queue.
@@ -53,6 +55,7 @@ const (
 	applicationWorker
 	checkpointWorker
 	tickWorker
+	readWorkers
 	peerWorkers
 	clientWorkers
 	sendWorkers
@@ -70,7 +73,7 @@ type processor struct {
 
 func newProcessor(h *host, machine Machine) *processor {
 	cpu := &processor{Machine: machine, host: h}
-	workerCounts := [workerKindCount]int{peerWorkers: machine.CoreCount / 2, clientWorkers: machine.CoreCount, sendWorkers: machine.CoreCount}
+	workerCounts := [workerKindCount]int{readWorkers: machine.CoreCount, peerWorkers: machine.CoreCount / 2, clientWorkers: machine.CoreCount, sendWorkers: machine.CoreCount}
 	for kind, count := range workerCounts {
 		cpu.pools[kind].busyUntil = make([]time.Duration, max(count, 1))
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -38,6 +39,9 @@ func (p *process) newPath() transactionpath.Path {
 		},
 		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {
 			p.chargeTransactions(len(encodings), validationTime)
+			if p.cpu != nil {
+				p.job.elapsed += time.Duration(len(encodings)*p.config.TransactionScale) * p.cpu.ValidationWait
+			}
 			p.workload.getCost(h).RecoveryCount += len(encodings)
 			return p.ledger.DecodeReceived(encodings, hints)
 		},
@@ -89,7 +93,11 @@ func (p *process) queuePathMessage(id inboxID, message []byte) {
 }
 
 func (p *process) readInbox(from quorum.ValidatorIndex, queue *inbox) {
-	p.runOnWorker(peerWorkers, func() {
+	kind := readWorkers
+	if bytes.HasPrefix(queue.messages[0], []byte{byte(mempool.KindLate)}) { // Only a late batch is validated on arrival.
+		kind = peerWorkers
+	}
+	p.runOnWorker(kind, func() {
 		p.chargeCPU(receiveTime)
 		_ = p.path.ReceiveMessage(from, queue.messages[0]) // A node only logs a refusal.
 		p.runAfter(p.job.elapsed, func(p *process) {

@@ -243,7 +243,8 @@ func (m Machine) computeCapacity(validatorCount int) float64 {
 	entryTime := (2*requestTime + submissionTime) / time.Duration(validatorCount)
 	transactionTime := time.Duration(float64(MissionWork.Total)*totalWorkNanoseconds) + validationTime + entryTime
 	cores := usableShare*float64(m.CoreCount)*m.Speed - idleCores - peerCores*float64(validatorCount)
-	return min(cores/transactionTime.Seconds()/GetBudgetRate(), 1)
+	validationRate := usableShare * float64(max(m.CoreCount/2, 1)) / (validationTime.Seconds()/m.Speed + m.ValidationWait.Seconds())
+	return min(min(cores/transactionTime.Seconds(), validationRate)/GetBudgetRate(), 1)
 }
 
 func (c Scenario) String() string {

@@ -153,7 +153,18 @@ func newResentBacklog() scenario {
 	return c
 }
 
-// listPathCases has basic loads and faults, two failures of real machines, and by their numbers the cases of
+// newSlowValidation returns an overload and a change of leader on machines that execute at the rates, but validate at two thirds
+// of them. A batch takes as long as a block, so a transaction must stand for only one.
+func newSlowValidation(highestTips stream) scenario {
+	const duration = 7 * second
+	highestTips.To = duration
+	overload := stream{Name: "overload", To: duration, Rate: 7000, Tip: idleTip, SenderCount: 300_000}
+	c := newMission(duration, []stream{overload, highestTips}, fault{From: 3 * second, To: duration, LeaderCount: 1, Hangs: true})
+	c.Machines, c.TransactionScale = slices.Repeat([]simulation.Machine{{CoreCount: 4, Speed: 1, ValidationWait: 220 * time.Microsecond}}, 7), 1
+	return c
+}
+
+// listPathCases has basic loads and faults, three failures of real machines, and by their numbers the cases of
 // journal/decisions/transaction-path-review.md.
 func listPathCases() map[string]pathCase {
 	regionB := []quorum.ValidatorIndex{5, 6, 7}
@@ -175,6 +186,7 @@ func listPathCases() map[string]pathCase {
 			}),
 			check: requireP99("highest tips", 0, 2*second),
 		},
+		"overload of slow validation": {scenario: newSlowValidation(highestTips), check: requireP99("highest tips", 0, 2*second)},
 		"one key outbids everyone": {
 			scenario: editScenario(newMission(8*second, []stream{
 				{Name: "hot key", From: second, To: 8 * second, Rate: 120, SenderCount: 1, Tip: 1000 * idleTip, Work: heavyWork, Callee: 1},

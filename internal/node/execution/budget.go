@@ -66,7 +66,7 @@ func newBlockBudget(capacity *protocol.Capacity, parent *Block, transition *stat
 		}
 	}
 	if capacity.Rules.IsMetered {
-		budget.meter = capacity.BeginBlock(budget.parentBalance, payload.Timestamp, payload.AcknowledgedHeight)
+		budget.meter = capacity.BeginPayload(budget.parentBalance, &payload.Payload)
 	}
 	return budget, nil
 }

@@ -42,6 +42,16 @@ func newListPayload(h *executiontest.Harness, acknowledgedHeight protocol.Height
 	return payload.Seal()
 }
 
+func TestHeaderRecordsThatASaturatedBlockIsFull(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		h := newSlowHarness(t)
+		h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), nil).Seal())
+		child := h.GetHeadPayload().NewChild(h.GetHeadPayload().Timestamp + 25)
+		child.Transactions, child.IsSaturated = signTransfers(t, h, 0, 6, 7), isSaturated
+		require.Equal(t, isSaturated, h.ExecutePayload(child.Seal()).GetUsage().IsFull)
+	}
+}
+
 func TestWindowAndTipLeadOutlastARestart(t *testing.T) {
 	h, restarted := newSlowHarness(t), newSlowHarness(t)
 	capacity := h.Network.GetCapacity(0)

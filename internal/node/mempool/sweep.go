@@ -53,7 +53,9 @@ func (p *Pool) takeStaleSenders() (senders []common.Address) {
 // a notice, so it would otherwise keep its client waiting, and age until the pool refuses others.
 func (p *Pool) sweepAccounts(now time.Time) {
 	p.discardEvictionRanks()
-	p.table.wasExecuted = [2]map[uint64]bool{make(map[uint64]bool), p.table.wasExecuted[0]}
+	if t := p.table; now.Sub(t.rotatedAt) >= peerLifetime {
+		t.wasExecuted, t.rotatedAt = [2]map[uint64]bool{make(map[uint64]bool), t.wasExecuted[0]}, now
+	}
 	head := p.head.Load()
 	for _, e := range slices.Collect(p.table.iterateEntries()) {
 		// Execution is about to decide the outcome of an ordered entry.

@@ -88,9 +88,10 @@ type table struct {
 	accountByAddress   map[common.Address]*account
 	accounts           []*account
 	lastSequence       uint64
-	// wasExecuted has the fingerprints of the transactions that were executed since the last sweep, and then of those before it.
-	// Slower peers still send these.
+	// wasExecuted has the fingerprints of the transactions that were executed since rotatedAt, and then of those in the peerLifetime before it.
+	// Slower peers still send these, and copies of them may await validation.
 	wasExecuted [2]map[uint64]bool
+	rotatedAt   time.Time
 	// stale has the accounts whose state the next tick reads again.
 	stale []*account
 	// authorizationHeight is that of the last block with an EIP-7702 authorization.

@@ -70,6 +70,14 @@ func TestAcknowledgedHeightNeedsACertificateOfOneHonestValidator(t *testing.T) {
 	}
 }
 
+func TestLeaderClaimsSaturationFromRulesVersion4On(t *testing.T) {
+	for rulesVersion, expected := range map[uint32]bool{3: false, 4: true} {
+		application, _ := newApplication(t, rulesVersion, 0)
+		application.IsSaturated = func() bool { return true }
+		require.Equal(t, expected, buildChain(t, application, protocol.CertifiedCheckpoint{})[0].IsSaturated)
+	}
+}
+
 func TestReleasedRulesRejectTheFieldsOfVersion4(t *testing.T) {
 	application, _ := newApplication(t, 3, 0)
 	parent := buildChain(t, application, protocol.CertifiedCheckpoint{})[0]
@@ -77,6 +85,7 @@ func TestReleasedRulesRejectTheFieldsOfVersion4(t *testing.T) {
 		func(p *protocol.Payload) { p.AcknowledgedHeight = 1 },
 		func(p *protocol.Payload) { p.Acknowledgement = new(certifyHeight(t, 3, 1, 2)) },
 		func(p *protocol.Payload) { p.Transactions, p.TurnCount = [][]byte{encodeTransaction(t, 21000, 0)}, 1 },
+		func(p *protocol.Payload) { p.IsSaturated = true },
 	} {
 		payload := parent.NewChild(parent.Timestamp + 1)
 		edit(payload)

@@ -65,7 +65,7 @@ type Executor interface {
 }
 
 // Application implements consensus.Application for the epoch of Network. Each epoch has its own engine, for which
-// the epoch's parent payload has height 0. All exported fields but GetPendingChange and GetAcknowledgement are required.
+// the epoch's parent payload has height 0. All exported fields but GetPendingChange, GetAcknowledgement and IsSaturated are required.
 type Application struct {
 	Network  *protocol.Network
 	Log      Log
@@ -80,6 +80,8 @@ type Application struct {
 	GetPendingChange func() *protocol.SignedChange
 	// GetAcknowledgement returns the highest checkpoint with f+1 votes of the epoch, or the zero value.
 	GetAcknowledgement func() protocol.CertifiedCheckpoint
+	// IsSaturated returns protocol.Payload.IsSaturated for a proposal.
+	IsSaturated func() bool
 	// IsFollower means that every verified payload is finalized. Its voters have checked the signature of its acknowledgement,
 	// which would cost a follower that catches up more than the rest of a small block.
 	IsFollower bool
@@ -122,6 +124,7 @@ func (a *Application) buildChild(parent *protocol.SealedPayload, timestamp proto
 	if payload.RulesVersion < protocol.MinWindowRulesVersion {
 		acknowledgedHeight = max(certified.Height, a.Network.GetFirstHeight()-1)
 	}
+	payload.IsSaturated = payload.RulesVersion >= protocol.MinWindowRulesVersion && a.IsSaturated != nil && a.IsSaturated()
 	payload.SetLists(a.Mempool.SelectTransactions(parent, payload.Timestamp, acknowledgedHeight))
 	if payload.RulesVersion >= protocol.MinWindowRulesVersion && len(payload.Transactions) > 0 {
 		payload.SenderHints = a.Executor.BuildHints(payload.Transactions)

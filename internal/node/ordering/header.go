@@ -27,8 +27,8 @@ func CheckHeader(parent *protocol.SealedPayload, header protocol.PayloadHeader) 
 // checkWindowFields checks the fields of protocol.Rules.HasWindow in a payload without a change, apart from the signature.
 func checkWindowFields(parent *protocol.SealedPayload, payload *protocol.Payload) error {
 	if payload.RulesVersion < protocol.MinWindowRulesVersion {
-		if payload.AcknowledgedHeight != 0 || payload.Acknowledgement != nil || payload.TurnCount != 0 {
-			return errkind.Invalidf("payload %d has an acknowledgement or a turn list, which rules version %d lacks", payload.Height, payload.RulesVersion)
+		if payload.AcknowledgedHeight != 0 || payload.Acknowledgement != nil || payload.TurnCount != 0 || payload.IsSaturated {
+			return errkind.Invalidf("payload %d has an acknowledgement, a turn list or a claim of saturation, which rules version %d lacks", payload.Height, payload.RulesVersion)
 		}
 		return nil
 	}

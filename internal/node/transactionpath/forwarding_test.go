@@ -292,6 +292,24 @@ func TestBacklogIsResentOnlyAsFastAsTheLeaderGrantsCredit(t *testing.T) {
 	require.ErrorIs(t, node.path.ReceiveMessage(2, malformed), errkind.ErrInvalid)
 }
 
+func TestCreditAndSaturationFollowTheValidation(t *testing.T) {
+	node := newModelNode(t, 0)
+	backlog := node.newTransactions(4*mempool.MaxBatchWeight, newSender, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 1, backlog...)
+	node.queueTransactions(mempool.KindForwarded, 1, backlog...)
+	node.queueTransactions(mempool.KindCreditRequest, 1, nil)
+	require.Len(t, node.jobs, 4, "a repetition is not queued")
+	require.False(t, node.path.receiver.IsBacklogged())
+	node.runJob()
+	node.advanceTime(blockInterval)
+	require.Empty(t, node.sent)
+	require.True(t, node.path.receiver.IsBacklogged())
+	node.runJob()
+	require.Len(t, node.sent, 1, "the credit follows half of the backlog")
+	node.validateQueued()
+	require.False(t, node.path.receiver.IsBacklogged())
+}
+
 func TestCreditCountsTheEntryNodesThatResend(t *testing.T) {
 	node := newModelNode(t, 0)
 	requireCredit := func(from quorum.ValidatorIndex, shareCount byte) {

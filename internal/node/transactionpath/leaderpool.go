@@ -89,7 +89,7 @@ func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) 
 		p.receiver.ReceiveBatch(from, kind, items, hints)
 		return nil
 	case kind == mempool.KindCreditRequest:
-		p.receiver.GrantCredit(from)
+		p.receiver.RequestCredit(from)
 		return nil
 	case kind == mempool.KindCredit:
 		return p.sender.ReceiveCredit(from, items)
@@ -195,7 +195,7 @@ func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 		GetAcknowledgement: func() protocol.CertifiedCheckpoint {
 			return p.selectAcknowledgement(epoch.Acknowledgements.GetAcknowledgement(), epoch.GetCertified())
 		},
-		IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
+		IsSaturated: p.receiver.IsBacklogged, IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
 }

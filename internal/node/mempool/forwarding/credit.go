@@ -12,23 +12,42 @@ import (
 
 // New submissions arrive no faster than clients send them. Backlogs have no such bound: all entry nodes resend theirs at
 // once, and clients may have put each transaction on many of them. So an entry node resends one batch, and then waits
-// for the leader's credit. The batches of all entry nodes share two windows of work, which bounds the queue of the
-// leader's link to about 100 ms at 1 Gbit/s, whatever the blocks hold.
+// for the leader's credit, which follows the validation of that batch. So backlogs arrive only as fast as the leader can pool
+// them. The batches of all entry nodes share two windows of work, which bounds the queue of the leader's link to about 100 ms at 1 Gbit/s.
 //
 // A credit is one item: the number of entry nodes that share the two windows, in 2 bytes, big-endian.
 
-// GrantCredit answers a validator's mempool.KindCreditRequest, which shows that its batch has left the link.
-func (r *Receiver) GrantCredit(to quorum.ValidatorIndex) {
-	now, shareCount := r.config.Now(), uint16(0)
+// RequestCredit takes a validator's mempool.KindCreditRequest. The credit follows the transactions that it has forwarded so far.
+func (r *Receiver) RequestCredit(from quorum.ValidatorIndex) {
 	r.mutex.Lock()
-	r.peers[to].creditedAt = now
+	defer r.mutex.Unlock()
+	requester := &r.peers[from]
+	if !requester.awaitsCredit { // A repeated request must not postpone the credit.
+		requester.awaitsCredit, requester.uncreditedCount = true, 0
+		for class, queue := range requester.queues {
+			if queueClasses[class].kind == mempool.KindForwarded {
+				requester.uncreditedCount += len(queue.items)
+			}
+		}
+		requester.uncreditedCount /= 2 // The other half covers the round trip.
+	}
+	r.grantCredits()
+}
+
+// grantCredits answers the requests whose transactions have left the queues.
+func (r *Receiver) grantCredits() {
+	now, shareCount := r.config.Now(), uint16(0)
+	var recipients []quorum.ValidatorIndex
 	for index := range r.peers {
-		if now.Sub(r.peers[index].creditedAt) < mempool.RetryInterval/2 {
+		p := &r.peers[index]
+		if p.awaitsCredit && p.uncreditedCount <= 0 {
+			p.awaitsCredit, p.creditedAt, recipients = false, now, append(recipients, quorum.ValidatorIndex(index))
+		}
+		if p.awaitsCredit || now.Sub(p.creditedAt) < mempool.RetryInterval/2 {
 			shareCount++
 		}
 	}
-	r.mutex.Unlock()
-	r.environment.SendItems(mempool.KindCredit, [][]byte{binary.BigEndian.AppendUint16(nil, shareCount)}, to)
+	r.environment.SendItems(mempool.KindCredit, [][]byte{binary.BigEndian.AppendUint16(nil, shareCount)}, recipients...)
 }
 
 // ReceiveCredit takes the items of a validator's mempool.KindCredit. It does not block.

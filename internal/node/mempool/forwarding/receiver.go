@@ -3,6 +3,7 @@ package forwarding
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -21,7 +22,8 @@ const maxMergeDelay = 20 * time.Millisecond
 var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender hint")
 
 type item struct {
-	raw []byte
+	raw         []byte
+	fingerprint uint64
 	// hint is empty if the peer sent none.
 	hint []byte
 	from quorum.ValidatorIndex
@@ -41,13 +43,18 @@ var queueClasses = [...]queueClass{{mempool.KindForwarded, false}, {mempool.Kind
 type peerQueue struct {
 	items  []item
 	weight int
+	// isQueued has the fingerprints of items. An entry node repeats a submission each second, also if it still waits here.
+	isQueued map[uint64]bool
 }
 
 type peer struct {
 	queues [len(queueClasses)]peerQueue
 	// hasSentWrongHint makes the receiver ignore the hints, because a wrong one also spoils those of other peers in its batch.
 	hasSentWrongHint bool
-	creditedAt       time.Time
+	// If awaitsCredit, uncreditedCount forwarded items must leave the queues first.
+	awaitsCredit    bool
+	uncreditedCount int
+	creditedAt      time.Time
 }
 
 // Receiver is the side of the leader. It is safe for concurrent use.
@@ -58,6 +65,7 @@ type Receiver struct {
 	config      mempool.Config
 	environment mempool.Environment
 	pool        *mempool.Pool
+	seed        maphash.Seed
 
 	mutex sync.Mutex
 	// peers is indexed by validator.
@@ -66,12 +74,13 @@ type Receiver struct {
 	waiting [len(queueClasses)][]*peerQueue
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
-	nextMergeAt                   time.Time
+	// Unless queuedWeight is 0, it has been positive since queuedSince.
+	nextMergeAt, queuedSince time.Time
 }
 
 // NewReceiver returns a receiver that fills pool.
 func NewReceiver(config mempool.Config, environment mempool.Environment, pool *mempool.Pool) *Receiver {
-	r := &Receiver{config: config, environment: environment, pool: pool}
+	r := &Receiver{config: config, environment: environment, pool: pool, seed: maphash.MakeSeed()}
 	r.EnterEpoch(config.Network)
 	return r
 }
@@ -93,18 +102,22 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 	outbids := r.pool.NewOutbidTest()
 	r.mutex.Lock()
 	wasIdle := r.queuedWeight == 0
+	if wasIdle {
+		r.queuedSince = r.config.Now()
+	}
 	for _, index := range missing {
 		class := slices.Index(queueClasses[:], queueClass{kind, outbids(encodings[index])})
-		queue := &r.peers[from].queues[class]
+		queue, fingerprint := &r.peers[from].queues[class], maphash.Bytes(r.seed, encodings[index])
 		// At the limit on all queues, each can still hold one batch.
-		if r.queuedWeight >= mempool.MaxSharedWeight/2 && queue.weight >= mempool.MaxBatchWeight {
+		if queue.isQueued[fingerprint] || r.queuedWeight >= mempool.MaxSharedWeight/2 && queue.weight >= mempool.MaxBatchWeight {
 			continue
 		}
 		if len(queue.items) == 0 {
-			r.waiting[class] = append(r.waiting[class], queue)
+			r.waiting[class], queue.isQueued = append(r.waiting[class], queue), make(map[uint64]bool)
 		}
+		queue.isQueued[fingerprint] = true
 		// A copy keeps one item from retaining its whole message, which the weight would not count.
-		queued := item{raw: slices.Clone(encodings[index]), from: from, kind: kind}
+		queued := item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind}
 		if len(hints) > 0 && !r.peers[from].hasSentWrongHint {
 			queued.hint = slices.Clone(hints[index*senderhint.Size:][:senderhint.Size])
 		}
@@ -120,6 +133,14 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 func (r *Receiver) addWeight(queue *peerQueue, weight int) {
 	queue.weight += weight
 	r.queuedWeight += weight
+}
+
+// IsBacklogged reports whether transactions have awaited validation throughout the last block interval.
+func (r *Receiver) IsBacklogged() bool {
+	interval := r.pool.GetCapacity().BlockInterval
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.queuedWeight > 0 && r.config.Now().Sub(r.queuedSince) >= interval
 }
 
 // Tick starts the validations that are due. It returns the latest time for its next call, or the zero time if it needs none.
@@ -164,6 +185,7 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 		r.waiting[class] = r.waiting[class][1:]
 		next := queue.items[0]
 		queue.items[0], queue.items = item{}, queue.items[1:]
+		delete(queue.isQueued, next.fingerprint)
 		if len(queue.items) > 0 {
 			r.waiting[class] = append(r.waiting[class], queue)
 		}
@@ -172,7 +194,11 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 		classWeights[class] += weight
 		kindWeights[next.kind] += weight
 		r.addWeight(queue, -weight)
+		if next.kind == mempool.KindForwarded {
+			r.peers[next.from].uncreditedCount--
+		}
 	}
+	r.grantCredits()
 	return batch, r.queuedWeight > r.pendingJobCount*mempool.MaxBatchWeight
 }
 
@@ -180,19 +206,30 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 // batch separately. Several witnesses relay each late transaction at about the same time.
 func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
 	isSeen := make(map[string]bool, len(batch))
-	for _, next := range batch {
-		switch {
-		case isSeen[string(next.raw)]:
+	for _, next := range r.renewItems(batch) {
+		if isSeen[string(next.raw)] {
 			repeated = append(repeated, next)
-		case !r.renewItem(next):
+		} else {
 			unique, isSeen[string(next.raw)] = append(unique, next), true
 		}
 	}
 	return unique, repeated
 }
 
-func (r *Receiver) renewItem(next item) (isKnown bool) {
-	return len(r.pool.RenewPooled([][]byte{next.raw}, next.kind == mempool.KindRelayed)) == 0
+// renewItems returns those of items that need validation. It locks the pool once for each kind: on saturated cores,
+// each wait for that mutex costs a pass through the scheduler's queue.
+func (r *Receiver) renewItems(items []item) (missing []item) {
+	for _, kind := range []mempool.MessageKind{mempool.KindForwarded, mempool.KindRelayed} {
+		ofKind := slices.DeleteFunc(slices.Clone(items), func(next item) bool { return next.kind != kind })
+		encodings := make([][]byte, len(ofKind))
+		for index, next := range ofKind {
+			encodings[index] = next.raw
+		}
+		for _, index := range r.pool.RenewPooled(encodings, kind == mempool.KindRelayed) {
+			missing = append(missing, ofKind[index])
+		}
+	}
+	return missing
 }
 
 func (r *Receiver) validateBatch() {
@@ -225,9 +262,7 @@ func (r *Receiver) validateBatch() {
 	if err := r.pool.AdmitReceived(valid); err != nil {
 		r.config.Logger.Debug("dropped peers' transactions", "count", len(valid), "error", err)
 	}
-	for _, next := range repeated {
-		r.renewItem(next)
-	}
+	r.renewItems(repeated)
 }
 
 // rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.
@@ -247,7 +282,7 @@ func (r *Receiver) dropQueues(isDropped func(*peerQueue) bool) {
 			if !isDropped(queue) {
 				return false
 			}
-			queue.items = nil
+			r.peers[queue.items[0].from].uncreditedCount, queue.items = 0, nil
 			r.addWeight(queue, -queue.weight)
 			return true
 		})

@@ -207,6 +207,26 @@ func TestBlockCountsOnlyIfItAcknowledgesThePayloadsOfEarlierLeaders(t *testing.T
 	require.Positive(t, h.GetWait())
 }
 
+func TestRelaysAfterTheFirstBatchWaitForABlockThatDoesNotExcuseThem(t *testing.T) {
+	h := newHarness(t)
+	h.addFullBlocks(2, ordinaryTip)
+	h.declareLate(spec{Sender: 1})
+	excused := h.declareLate(spec{Sender: 2})
+	outbidding := h.declareLate(spec{Sender: 3, Tip: 2 * ordinaryTip})
+	h.sent = nil
+	h.addFullBlocks(2, ordinaryTip)
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, outbidding}}, h.sent)
+	h.addEmptyBlocks(2)
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, excused}}, h.sent[1:])
+}
+
+func TestLeaderValidatesNoLateBatch(t *testing.T) {
+	h := newHarness(t)
+	h.leader = self
+	h.declareLate(spec{})
+	require.Zero(t, h.recoveryCount)
+}
+
 func TestRelayIsRepeatedWhileTheLeaderIsExcused(t *testing.T) {
 	h := newHarness(t)
 	h.declareLate(spec{})

@@ -44,16 +44,30 @@ func (m *Monitor) relayTransactions(now time.Time) {
 	}
 }
 
+// isExcused reports whether the last block would have added nothing to the wait of t. A relay would then be one more copy
+// for a leader that is busy, or that has yet to pool the backlog of its predecessor.
+func (m *Monitor) isExcused(t *witnessedTransaction) bool {
+	if len(m.recentBlocks) == 0 {
+		return false
+	}
+	var trial counters
+	if last := m.recentBlocks[len(m.recentBlocks)-1]; last.acknowledgedHeight >= m.witnessed.inheritedHeight {
+		trial.addBlock(last, t.Transaction, t.tip)
+	}
+	return trial.getWait() == 0
+}
+
 // listDueRelays returns a queue for each entry node that has one: repetitions first, and then the highest tips.
 // All transactions of a sender are in one queue, in order of their nonces.
 func (m *Monitor) listDueRelays(now time.Time) (queues [][]*witnessedTransaction) {
 	queueIndexes := make(map[*rate.Limiter]int)
+	isFirstBatch := m.relayedAt.Before(m.leaderChangedAt)
 	for _, sender := range m.witnessed.senders {
 		var due []*witnessedTransaction
 		for _, t := range sender.transactions {
 			if t.validHeight == neverValid {
 				t.firstHeight = 0 // The leader may drop it meanwhile.
-			} else if t.firstHeight == 0 || now.Sub(t.relayedAt) >= relayRepeatInterval {
+			} else if t.firstHeight == 0 && (isFirstBatch || !m.isExcused(t)) || t.firstHeight > 0 && now.Sub(t.relayedAt) >= relayRepeatInterval {
 				due = append(due, t)
 			}
 		}

@@ -3,6 +3,7 @@ package inclusion
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -82,7 +83,8 @@ func (m *Monitor) receiveLateBatch(from quorum.ValidatorIndex, batch [][]byte, b
 func (m *Monitor) selectUnknownItems(from quorum.ValidatorIndex, items [][]byte) (unknown []int, budget *rate.Limiter, err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isValidator(from) || !m.isValidator(m.config.Self) {
+	// Batches that reach a leader concern its predecessor, and would take the cores that validate the forwarded backlog.
+	if !m.isValidator(from) || !m.isValidator(m.config.Self) || slices.Contains(m.config.NextLeaders(1), m.config.Self) {
 		return nil, nil, nil
 	}
 	origin, now := m.origins[from], m.config.Now()

@@ -153,7 +153,7 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 	if l.HasFeeMarket {
 		block.baseFee = execution.ComputeNextBaseFee(capacity, parent.ExtractHeader()).Int64()
 	}
-	meter := capacity.BeginBlock(parent.GetBalance(), payload.Timestamp, payload.AcknowledgedHeight)
+	meter := capacity.BeginPayload(parent.GetBalance(), &payload.Payload)
 	builder := &BlockBuilder{Payload: payload, Meter: meter, BaseFee: block.baseFee, ledger: l, block: block}
 	if l.ExecuteEntries != nil {
 		l.ExecuteEntries(builder)

@@ -64,7 +64,7 @@ func (f *forecast) addBlock(block *execution.Block) {
 
 // addPayload runs the meter of execution on estimates.
 func (f *forecast) addPayload(payload *protocol.SealedPayload) {
-	meter, cursor := f.view.Capacity.BeginBlock(f.balance, payload.Timestamp, payload.AcknowledgedHeight), payload.NewEntryCursor()
+	meter, cursor := f.view.Capacity.BeginPayload(f.balance, &payload.Payload), payload.NewEntryCursor()
 	for range payload.Transactions {
 		index, list := cursor.TakeEntry(meter)
 		e := f.view.FindEncoding(payload.Transactions[index])
