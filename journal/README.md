@@ -10,7 +10,7 @@ An entry describes the code and the measurements of its time. [The manual](../do
 | Protocol | [The pin rule](decisions/pin-rule.md), [pin lag and anchoring](decisions/lag-and-anchoring.md), [timestamp bounds](decisions/timestamps.md), [epochs](decisions/epochs.md), [retired keys](decisions/retired-keys.md), [ended epochs](decisions/ended-epochs.md), [version 4](decisions/version-4.md) |
 | External chain | [Peers on real networks](decisions/external-peers.md), [spending on anchors](decisions/anchor-spending.md), [execution during a split](decisions/split-prefetch.md), [relay of transactions](decisions/transaction-relay.md), [emptying an anchor wallet](decisions/anchor-wallet-withdrawal.md) |
 | Consensus | [Choice of the engine](decisions/consensus-engine.md), [Simplex](decisions/simplex.md), [failed views at full load](decisions/failed-views.md), [a stable leader](decisions/stable-leader.md), [pin and anchor duties](decisions/pin-and-anchor-duties.md), [the cost of a message](measurements/message-cost.md), [fewer messages](decisions/message-count.md), [the succession's memory](decisions/succession-memory.md) |
-| Transaction path | [Mempool and mesh](decisions/mempool.md), [overload](decisions/overload.md), [refusals during failover](decisions/failover-refusals.md), [routing in the client](decisions/client-routing.md), [from certificate to receipt](decisions/receipt-path.md), [rank, admission and inclusion](decisions/inclusion.md), [witnesses](decisions/witnesses.md); in rules version 4: [the window and the lists](decisions/window-and-lists.md), [the pool](decisions/transaction-pool.md), [the inclusion counters](decisions/inclusion-counters.md), [backpressure at the leader](decisions/leader-backpressure.md), [the intake of clients](decisions/client-intake.md) |
+| Transaction path | [Mempool and mesh](decisions/mempool.md), [overload](decisions/overload.md), [refusals during failover](decisions/failover-refusals.md), [routing in the client](decisions/client-routing.md), [from certificate to receipt](decisions/receipt-path.md), [rank, admission and inclusion](decisions/inclusion.md), [witnesses](decisions/witnesses.md); in rules version 4: [the window and the lists](decisions/window-and-lists.md), [the pool](decisions/transaction-pool.md), [the inclusion counters](decisions/inclusion-counters.md), [backpressure at the leader](decisions/leader-backpressure.md), [a saturated leader](decisions/saturated-leader.md), [the intake of clients](decisions/client-intake.md) |
 | Output index | [On Pebble](decisions/output-index.md) (replaced), [on sorted shards](decisions/output-index-shards.md), [larger than memory](decisions/index-larger-than-memory.md), [queries by script](decisions/script-index.md) |
 | Execution | [On go-ethereum's state](decisions/execution.md) (replaced), [flat state](decisions/flat-state.md), [state commitment](decisions/state-commitment.md), [parallel execution](decisions/parallel-execution.md), [execution speed](decisions/execution-speed.md), [the work meter](decisions/work-meter.md), [CPU at ten blocks a second](measurements/execution-cpu.md), [capacity](decisions/execution-capacity.md), [sender hints](decisions/sender-hints.md), [our own interpreter](decisions/interpreter.md), [opcode prices](decisions/opcode-prices.md), [vector hashing](decisions/vector-hashing.md), [unpaid runs](decisions/unpaid-runs.md), [the whole node](measurements/node-cpu.md), [capacity under version 4](measurements/execution-capacity-version-4.md), [hints in the payload](decisions/hints-in-payload.md) |
 | Reads | [The cost of reads, and floods](decisions/read-path.md), [the memory budget](decisions/rpc-budget.md), [CPU time of clients](decisions/rpc-cpu.md), [state history](decisions/state-history.md), [when a node may answer](decisions/readiness.md), [confirmed reads](decisions/read-confirmation.md), [stock wallets](decisions/wallet-latency.md), [slow validators](decisions/slow-validators.md), [two gateways](measurements/gateways.md), [receipt proofs and stock clients](measurements/receipt-proofs-and-stock-clients.md) |
