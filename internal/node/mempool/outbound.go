@@ -20,12 +20,13 @@ func (p *Pool) TakeAdmitted() []*Entry {
 // SplitBacklog divides queued into the submissions that the leader needs now, and those that can wait here. Some wait only
 // while full blocks have delayed a submission for half a window. The leader is the busiest machine, and this keeps it from
 // validating more than blocks can take, or a high tip from queueing there behind a backlog.
-func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry) {
+// isLimited means that the call has ranked all submissions.
+func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry, isLimited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	remainingCost, isLimited := p.computeForwardingLimit()
 	if !isLimited {
-		return queued, nil
+		return queued, nil, false
 	}
 	isQueued := make(map[*Entry]bool, len(queued))
 	for _, e := range queued {
@@ -56,7 +57,7 @@ func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry) {
 			held = append(held, e)
 		}
 	}
-	return needed, held
+	return needed, held, true
 }
 
 // computeForwardingLimit returns the work of this node's unordered submissions that the leader should hold. It follows

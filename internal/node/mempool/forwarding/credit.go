@@ -67,7 +67,7 @@ func (s *Sender) ReceiveCredit(from quorum.ValidatorIndex, items [][]byte) error
 
 // takeResends returns the best of the resends that the leader needs, up to this node's share.
 func (s *Sender) takeResends(now time.Time) []*mempool.Entry {
-	needed, held := s.pool.SplitBacklog(s.resends)
+	needed, held, _ := s.pool.SplitBacklog(s.resends)
 	count, capacity := 0, s.pool.GetCapacity()
 	for remainingCost := 2 * capacity.Window / time.Duration(s.shareCount); count < len(needed) && remainingCost > 0; count++ {
 		remainingCost -= s.pool.EstimateCost(needed[count].Transaction)

@@ -179,10 +179,11 @@ func (s *Sender) sendBatch(now time.Time) {
 	load := s.pool.GetLoad()
 	pause := max(time.Duration(load*load*float64(s.config.Network.ValidatorSet.Size())*float64(time.Second)/leaderMessageRate), minBatchInterval)
 	var batch []*mempool.Entry
+	var isLimited bool
 	if s.isFollower() {
 		batch = s.selectUpstreamBatch()
 		s.queue = s.queue[len(batch):]
-	} else if batch, s.queue = s.pool.SplitBacklog(s.queue); len(s.queue) > 0 {
+	} else if batch, s.queue, isLimited = s.pool.SplitBacklog(s.queue); isLimited {
 		s.queue, s.resends = nil, append(s.resends, s.queue...)
 		pause = max(pause, s.pool.GetCapacity().BlockInterval/2) // Each split ranks the backlog again.
 	}
