@@ -93,6 +93,9 @@ func (p *process) startApplication(previous *process) {
 	})
 	p.ordering.Application.Mempool = lyingMempool{p.ordering.Application.Mempool, p}
 	p.ordering.Application.GetAcknowledgement = p.withholdAcknowledgements(p.ordering.Application.GetAcknowledgement)
+	if isSaturated := p.ordering.Application.IsSaturated; isSaturated != nil {
+		p.ordering.Application.IsSaturated = func() bool { return p.host.payloadLies&FalseSaturation != 0 || isSaturated() }
+	}
 	p.scheduleTick(0)
 }
 

@@ -29,6 +29,8 @@ const (
 	StaleAcknowledgements
 	// DelayedAcknowledgements acknowledges each height acknowledgementDelayBlocks late.
 	DelayedAcknowledgements
+	// FalseSaturation sets protocol.Payload.IsSaturated in every proposal.
+	FalseSaturation
 	// drawnPayloadLies has the lies that DrawScenario combines.
 	drawnPayloadLies = FastBlocks<<1 - 1
 )

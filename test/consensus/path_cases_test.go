@@ -213,6 +213,10 @@ func listPathCases() map[string]pathCase {
 		"three censoring leaders": {
 			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
 		},
+		"false saturation raises no base fee": {scenario: newMission(6*second, nil, newLiars(6*second, simulation.FalseSaturation)), check: requireMinimumBaseFee},
+		"false saturation excuses no censorship": {
+			scenario: newMission(8*second, nil, newLiars(8*second, simulation.Censorship|simulation.FalseSaturation)), check: requireP99("users", 0, 4*second),
+		},
 		"49 costly liars of 150": {
 			scenario: newCluster(20*second, fault{
 				From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector,
