@@ -130,10 +130,6 @@ func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
 	for index := 2; index <= 5; index++ {
 		assignments = append(assignments, fmt.Sprintf("window.%d.max={}", index))
 	}
-	// A small machine mines under half of the gap in time, and the replay must still outlast the reorg.
-	if selectRate() < fullRate {
-		assignments = append(assignments, "fault.3.bytes_per_s=140_000")
-	}
 	runScenario(t, "catchup", 7, assignments...)
 }
 

@@ -9,3 +9,14 @@ If one of them pins the orphaned branch, it needs the deleted body, whose only h
 
 **Fix.** Before the stop, wait until each of validators 0 to 2 has `Pin.ReorgCount > 0`. Then stop all four with `Process.Signal(syscall.SIGTERM)` and `<-Process.Exited()`.
 That passed 16 of 16 runs with the assertions unchanged.
+
+## Review
+
+A model review, not by the author of the fix. **The test is as strict as before.**
+
+- No assertion, timeout or size changed. The two new steps only establish what the test had assumed: that the three validators need the deleted body for their history, but not to execute.
+- The orderly stop replaces a kill only in the setup. The refusal to sign, the waiver and the backfill do not depend on how the validators stopped, and the final replay still follows a kill of validator 0.
+- The test no longer reaches, by chance, a killed validator that waits for a body without a holder. It never asserted anything about that state, in which it could only time out.
+- The fix relies on an orderly stop storing the executed state. If that ended, the test would time out again, and not pass wrongly.
+
+[Repetitions](../../measurements/test-time.md#third-round-repetition-under-starvation) under starvation had no failure.

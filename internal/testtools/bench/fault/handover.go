@@ -33,11 +33,12 @@ type handover struct {
 }
 
 // NeedsControlledValidators reports whether every validator must run as an honest `pinbench liar`,
-// because a fault makes the leader of its time lie or resign.
+// because a fault makes the leader of its time lie or resign, or makes validators refuse bodies.
 func (s *Schedule) NeedsControlledValidators() bool {
 	return slices.ContainsFunc(s.faults, func(fault *Fault) bool {
 		_, isLie := fault.action.(*lie)
-		return fault.handover != nil || isLie && fault.LeaderCount > 0
+		feed, isSlowFeed := fault.action.(*slowFeed)
+		return fault.handover != nil || isLie && fault.LeaderCount > 0 || isSlowFeed && feed.RefuseBodies
 	})
 }
 

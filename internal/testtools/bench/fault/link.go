@@ -38,6 +38,8 @@ type linkRule struct {
 	// effect is recorded for faultyValidators.
 	effect           record.Effect
 	faultyValidators []int
+	// refusedRequesters get no external block from other validators.
+	refusedRequesters []int
 }
 
 // linkAction is a fault that the proxy applies.
@@ -153,6 +155,8 @@ func (a *silentFeed) prepareFault(_ *scenario.Scenario, fault *Fault) error {
 // slowFeed limits the bandwidth from each node of the simulator to each observer.
 type slowFeed struct {
 	BytesPerSecond int `toml:"bytes_per_s"`
+	// RefuseBodies keeps the observers from bypassing their slow peers through other validators.
+	RefuseBodies bool `toml:"refuse_bodies"`
 
 	linkRule
 }
@@ -163,6 +167,9 @@ func (a *slowFeed) prepareFault(s *scenario.Scenario, fault *Fault) error {
 	}
 	a.newImpairment = func() *linkproxy.Impairment { return &linkproxy.Impairment{BytesPerSecond: a.BytesPerSecond} }
 	a.addEdges([]int{simulatorEndpoint}, fault.validators)
+	if a.RefuseBodies {
+		a.refusedRequesters = fault.validators
+	}
 	fault.requireEvidence(impairedByteCount, 1)
 	return scenario.CheckRange("bytes_per_s", a.BytesPerSecond, minFeedBytesPerSecond, math.MaxInt32)
 }
@@ -232,8 +239,19 @@ func (i *Injector) updateDirections(rule linkRule, impairment *linkproxy.Impairm
 func (r *faultRun) impairLinks(ctx context.Context, rule linkRule) error {
 	impairment := rule.newImpairment()
 	r.updateDirections(rule, impairment, (*linkproxy.Direction).AddImpairment)
-	err := r.waitForEnd(ctx)
+	err := errors.Join(r.setRefusedRequesters(rule, rule.refusedRequesters), r.waitForEnd(ctx), r.setRefusedRequesters(rule, nil))
 	r.updateDirections(rule, impairment, (*linkproxy.Direction).RemoveImpairment)
 	r.addEvidence(impairedByteCount, int(impairment.CountImpairedBytes()))
+	return err
+}
+
+// setRefusedRequesters passes indexes to every local validator, if rule refuses bodies.
+func (r *faultRun) setRefusedRequesters(rule linkRule, indexes []int) (err error) {
+	if rule.refusedRequesters == nil {
+		return nil
+	}
+	for _, controller := range r.controllers {
+		err = errors.Join(err, controller.SetRefusedRequesters(indexes))
+	}
 	return err
 }

@@ -15,6 +15,8 @@ type control struct {
 	ResignedTerm termID `json:"resigned_term"`
 	// RefusalSerial makes the validator refuse one request for an external block after each change, as at its rate limit.
 	RefusalSerial uint64 `json:"refusal_serial"`
+	// RefusedRequesters has the indexes of the validators that get no external block from this one.
+	RefusedRequesters []int `json:"refused_requesters"`
 }
 
 type termID struct {
@@ -52,6 +54,11 @@ func (c *Controller) ResignTerm(epoch uint32, term uint64) error {
 // RefuseNextBlockRequest makes the next validator that fetches an external block from this one ask others.
 func (c *Controller) RefuseNextBlockRequest() error {
 	return c.updateControl(func() { c.control.RefusalSerial++ })
+}
+
+// SetRefusedRequesters makes the validator refuse every request for an external block from the validators at indexes.
+func (c *Controller) SetRefusedRequesters(indexes []int) error {
+	return c.updateControl(func() { c.control.RefusedRequesters = indexes })
 }
 
 func (c *Controller) updateControl(update func()) error {

@@ -3,6 +3,7 @@ package liar
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +31,8 @@ type validator struct {
 	stopping     <-chan struct{}
 	resignedTerm watch.Value[termID]
 	isRefusalDue atomic.Bool
+	// refusedRequesters is control.RefusedRequesters.
+	refusedRequesters watch.Value[[]int]
 	// unfilteredSends has the p2p.SendFunc of each p2p.ChannelID of the latest mesh.
 	unfilteredSends sync.Map
 
@@ -164,7 +167,7 @@ func (l *liar) applySendFilters(filters []sendFilter, send p2p.SendFunc, to quor
 func (v *validator) wrapService(config *p2p.ServiceConfig) {
 	serve := config.Serve
 	config.Serve = func(from quorum.ValidatorIndex, request []byte) ([]byte, error) {
-		if config.ID == p2p.ChannelExternalBlock && v.isRefusalDue.Swap(false) {
+		if config.ID == p2p.ChannelExternalBlock && (slices.Contains(v.refusedRequesters.Load(), int(from)) || v.isRefusalDue.Swap(false)) {
 			return nil, errkind.Unavailablef("the control file requires a refusal")
 		}
 		reply, err := serve(from, request)
