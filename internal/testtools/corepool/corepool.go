@@ -3,8 +3,11 @@ package corepool
 
 import (
 	"cmp"
+	"fmt"
+	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -13,13 +16,30 @@ import (
 // admissionDelay lets the parallel tests, which resume together, all queue before one is selected.
 const admissionDelay = 100 * time.Millisecond
 
-var machine = pool{freeCount: runtime.GOMAXPROCS(0)}
+// coreCountVariable names the environment variable that lowers the number of cores to share, on a host that steals CPU time.
+const coreCountVariable = "PINCHAIN_TEST_CORES"
+
+var (
+	machineCoreCount, machineError = parseCoreCount(os.Getenv(coreCountVariable), runtime.GOMAXPROCS(0))
+	machine                        = pool{freeCount: machineCoreCount}
+)
+
+func parseCoreCount(text string, availableCount int) (int, error) {
+	count, err := strconv.Atoi(cmp.Or(text, strconv.Itoa(availableCount)))
+	if err != nil || count < 1 {
+		return 0, fmt.Errorf("%s is %q, expected a positive integer", coreCountVariable, text)
+	}
+	return min(count, availableCount), nil
+}
 
 // RunInParallel marks t as parallel, and reserves coreCount cores, or all of a smaller machine, until its cleanup has ended.
 // Tests start in descending order of coreCount times expectedDuration, which may be zero, as far as their cores are free.
 func RunInParallel(t *testing.T, coreCount int, expectedDuration time.Duration) {
+	if machineError != nil {
+		t.Fatal(machineError)
+	}
 	t.Parallel()
-	t.Cleanup(machine.reserveCores(min(coreCount, runtime.GOMAXPROCS(0)), expectedDuration))
+	t.Cleanup(machine.reserveCores(min(coreCount, machineCoreCount), expectedDuration))
 }
 
 type pool struct {

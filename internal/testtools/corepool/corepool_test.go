@@ -27,3 +27,15 @@ func TestLargestRequestStartsFirstAndSmallOnesUseTheRemainingCores(t *testing.T)
 		require.Equal(t, []int{2, 0, 10, 0}, startMinutes)
 	})
 }
+
+func TestCoreCountIsAtMostThatOfTheMachine(t *testing.T) {
+	for text, expected := range map[string]int{"": 8, "3": 3, "9": 8} {
+		count, err := parseCoreCount(text, 8)
+		require.NoError(t, err)
+		require.Equal(t, expected, count, "text %q", text)
+	}
+	for _, text := range []string{"0", "half"} {
+		_, err := parseCoreCount(text, 8)
+		require.ErrorContains(t, err, "expected a positive integer")
+	}
+}
