@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"math/big"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/stretchr/testify/require"
@@ -132,4 +135,31 @@ func TestFundApprovesATokenThatRevertsWithAString(t *testing.T) {
 	_, err := f.runAtNodes("fund 5", stringRevertNode{f.Node})
 	require.NoError(t, err)
 	f.requireOutput("status", "pool: 100005 DUSD")
+}
+
+// strictApprovalNode refuses to replace one positive allowance by another, as Tether's token does.
+type strictApprovalNode struct{ lend.Node }
+
+func (n strictApprovalNode) EstimateGas(ctx context.Context, message ethereum.CallMsg) (uint64, error) {
+	token := contracts.NewLoanToken()
+	if encoding, isApproval := bytes.CutPrefix(message.Data, token.GetABI().Methods["approve"].ID); isApproval {
+		spender, amount := common.BytesToAddress(encoding[:common.HashLength]), common.BytesToHash(encoding[common.HashLength:])
+		allowance, err := n.CallContract(ctx, ethereum.CallMsg{To: message.To, Data: token.PackAllowance(message.From, spender)}, nil)
+		if err != nil || amount != (common.Hash{}) && common.BytesToHash(allowance) != (common.Hash{}) {
+			return 0, cmp.Or[error](err, &lend.RevertError{Reason: "the allowance is not zero"})
+		}
+	}
+	return n.Node.EstimateGas(ctx, message)
+}
+
+func TestRepayClearsARemainingAllowanceThatTheTokenDoesNotReplace(t *testing.T) {
+	f := newLendFixture(t)
+	f.creditDeposit()
+	f.requireOutput("mint 5", "receipt verified")
+	for range 2 { // The first repayment leaves the unused part of its margin for interest.
+		f.requireOutput("borrow 1000", "Borrowed")
+		output, err := f.runAtNodes("repay all", strictApprovalNode{f.Node})
+		require.NoError(t, err)
+		require.Contains(t, output, "debt=0 DUSD")
+	}
 }

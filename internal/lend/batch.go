@@ -2,7 +2,6 @@ package lend
 
 import (
 	"context"
-	"fmt"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum"
@@ -19,10 +18,7 @@ func (c *Client) ClaimDeposits(ctx context.Context, claims []contracts.DepositCl
 
 // ApproveBudget sets the allowance of the contract, which then refuses a seizure that would exceed budget.
 func (c *Client) ApproveBudget(ctx context.Context, budget *big.Int) error {
-	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(c.Deployment.Lend, budget)); err != nil {
-		return fmt.Errorf("approve %s: %w", FormatAmount(budget), err)
-	}
-	return nil
+	return c.setAllowance(ctx, c.Deployment.Lend, budget)
 }
 
 // LiquidateBatches sends one transaction for each of batches, all at once, and returns their receipts. They execute in order.

@@ -164,8 +164,8 @@ func (c *Client) sendToSpender(ctx context.Context, spender common.Address, maxA
 	if !c.isAllowanceMissing(ctx, err, spender, maxAmount) {
 		return receipt, err
 	}
-	if _, err := c.sendToToken(ctx, tokenBinding.PackApprove(spender, maxAmount)); err != nil {
-		return nil, fmt.Errorf("approve %s: %w", FormatAmount(maxAmount), err)
+	if err := c.setAllowance(ctx, spender, maxAmount); err != nil {
+		return nil, err
 	}
 	return c.sendOrPropose(ctx, Call{To: &spender, Data: input})
 }

@@ -33,10 +33,26 @@ func (c *Client) isAllowanceMissing(ctx context.Context, err error, spender comm
 	if !IsRevert(err, "", "SafeERC20FailedOperation") {
 		return false
 	}
-	owner := c.sender.address
-	if c.Proposal != nil {
-		owner = c.Proposal.Sender
-	}
-	allowance, err := readContract(ctx, c.node, c.Deployment.Token, tokenBinding.PackAllowance(owner, spender), tokenBinding.UnpackAllowance)
+	allowance, err := c.getAllowance(ctx, spender)
 	return err == nil && allowance.Cmp(amount) < 0
+}
+
+func (c *Client) getAllowance(ctx context.Context, spender common.Address) (*big.Int, error) {
+	return readContract(ctx, c.node, c.Deployment.Token, tokenBinding.PackAllowance(c.getCaller(), spender), tokenBinding.UnpackAllowance)
+}
+
+// setAllowance first clears the allowance of spender if the token refuses to replace it, as Tether's does.
+func (c *Client) setAllowance(ctx context.Context, spender common.Address, amount *big.Int) error {
+	_, err := c.sendToToken(ctx, tokenBinding.PackApprove(spender, amount))
+	if IsRevert(err, "") {
+		if allowance, readErr := c.getAllowance(ctx, spender); readErr == nil && allowance.Sign() > 0 {
+			if _, err = c.sendToToken(ctx, tokenBinding.PackApprove(spender, common.Big0)); err == nil {
+				_, err = c.sendToToken(ctx, tokenBinding.PackApprove(spender, amount))
+			}
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("approve %s: %w", FormatAmount(amount), err)
+	}
+	return nil
 }

@@ -1,7 +1,7 @@
 import { BaseError, type Client, HttpRequestError, type Hash, numberToHex, RpcError, RpcRequestError, TimeoutError } from "viem";
 
 /** A height, a block hash or a tag. */
-export type BlockSelector = bigint | Hash | "latest" | "superfinal" | "earliest";
+export type BlockSelector = bigint | number | Hash | "latest" | "superfinal" | "earliest";
 
 export interface WaitOptions {
   /** Ends the wait, which has no timeout of its own. Use `AbortSignal.timeout`. */
@@ -18,7 +18,7 @@ export function callMethod<Result>(client: Client, method: string, ...params: un
 }
 
 export function formatBlock(block: BlockSelector = "latest"): string {
-  return typeof block === "bigint" ? numberToHex(block) : block;
+  return typeof block === "string" ? block : numberToHex(block);
 }
 
 /** Reports whether the same request may succeed later. */

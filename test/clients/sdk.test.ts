@@ -59,6 +59,7 @@ it("sends the parameters that each pin_ method takes", async () => {
   assert.equal(txid, outpoint.txid);
   assert.equal((await client.getScriptBalance({ script, block })).value, 25_000_000);
   assert.equal((await client.getScriptBalance({ script, minConfirmations: 100_000, block })).value, 0);
+  assert.deepEqual((await client.listOutputs({ script, block: localHeight })).outputs, outputs);
   assert.equal((await client.getSpender({ outputId, block })).status, "UNSPENT");
   assert.equal((await client.getMerkleProof({ txid, externalHeight: height, block }))?.height, height);
   const [summary] = await client.getBlockSummaries({ firstHeight: localHeight, count: 1 });

@@ -45,13 +45,22 @@ export class Operations {
       throw new Error(`This repayment takes ${paymentText} DUSD, and the account holds ${balanceText} DUSD.`);
     }
     const allowance = await client.readContract({ ...token, functionName: "allowance", args: [account, lend.address] });
-    if (payment > 0n && allowance < maxAmount) {
-      await this.sendCall(
-        { ...token, functionName: "approve", args: [lend.address, maxAmount] },
-        "Approve the tokens in your wallet.",
-      );
-    }
+    if (payment > 0n && allowance < maxAmount) await this.replaceAllowance(allowance, maxAmount);
     return this.callLend("repay", account, maxAmount);
+  }
+
+  /** It first clears `allowance` if the token refuses to replace it, as Tether's does. */
+  private async replaceAllowance(allowance: bigint, amount: bigint) {
+    const { client, token, lend } = this.session;
+    const buildApproval = (value: bigint): ContractCall => ({ ...token, functionName: "approve", args: [lend.address, value] });
+    if (allowance > 0n) {
+      try {
+        await client.estimateContractGas({ ...buildApproval(amount), account: this.snapshot.account });
+      } catch {
+        await this.sendCall(buildApproval(0n), "Clear your earlier approval in your wallet.");
+      }
+    }
+    await this.sendCall(buildApproval(amount), "Approve the tokens in your wallet.");
   }
 
   withdrawDeposit(deposit: Deposit, payoutAddress: string) {
