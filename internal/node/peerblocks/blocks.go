@@ -45,6 +45,18 @@ func (b *Block) GetTransaction(index uint) (*execution.IncludedTransaction, erro
 	return &execution.IncludedTransaction{Transaction: transaction, Sender: sender, Receipt: b.Receipts[index], BlockTime: b.Time()}, err
 }
 
+// RecoverSenders returns a copy of the block that has its Senders. Each is recovered at most once.
+func (b *Block) RecoverSenders() (_ *execution.Block, err error) {
+	complete := *b.Block
+	complete.Senders = make([]common.Address, len(b.Receipts))
+	for index, transaction := range b.Transactions() {
+		if complete.Senders[index], err = types.Sender(b.signer, transaction); err != nil {
+			return nil, err
+		}
+	}
+	return &complete, nil
+}
+
 // ProveReceipt returns the encoded proof of the receipt at index.
 func (b *Block) ProveReceipt(index uint) ([]byte, error) {
 	prover, err := b.getProver()

@@ -35,25 +35,31 @@ func (api ethAPI) BlockNumber(ctx context.Context) (json.RawMessage, error) {
 
 // GetBlockByNumber implements eth_getBlockByNumber.
 func (api ethAPI) GetBlockByNumber(ctx context.Context, id pinapi.BlockID, hasFullTransactions bool) (json.RawMessage, error) {
-	if isBlockTag(id) && !id.IsSuperfinal() && !hasFullTransactions {
-		return api.server.serveFetched(ctx, true, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
-			if latest := fetched.GetLast(); latest != nil {
-				return newBlockJSON(latest.Block, false)
-			}
-			block, err := chain.getBlock(id)
-			if err != nil {
-				return nil, err
-			}
-			return newBlockJSON(block, false)
-		})
-	}
-	return api.server.serveBlock(ctx, id, func(ctx context.Context, block *execution.Block) (any, error) {
+	format := func(ctx context.Context, block *execution.Block) (any, error) {
 		if hasFullTransactions {
 			if err := reserveResult(ctx, 2*int(block.Size())+transactionJSONBytes*len(block.Receipts)); err != nil {
 				return nil, err
 			}
 		}
 		return newBlockJSON(block, hasFullTransactions)
+	}
+	if id.IsSuperfinal() {
+		return api.server.serveBlock(ctx, id, format)
+	}
+	return api.server.serveFetched(ctx, isBlockTag(id), func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (_ any, err error) {
+		var block *execution.Block
+		switch found := findFetchedBlock(fetched, id); {
+		case found == nil:
+			block, err = chain.getBlock(id)
+		case hasFullTransactions:
+			block, err = found.RecoverSenders()
+		default:
+			block = found.Block
+		}
+		if err != nil {
+			return nil, err
+		}
+		return format(ctx, block)
 	})
 }
 
@@ -112,7 +118,14 @@ func (api ethAPI) GetTransactionByBlockHashAndIndex(ctx context.Context, hash co
 // GetTransactionByHash implements eth_getTransactionByHash. A transaction is pending from its
 // submission to this node until its block is certified.
 func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
-	return api.server.serveImmutable(ctx, func(_ context.Context, chain snapshot) (any, error) {
+	return api.server.serveFetched(ctx, false, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
+		if location, isFetched := fetched.FindTransaction(hash); isFetched {
+			included, err := fetched.FindBlock(location.Height).GetTransaction(location.Index)
+			if err != nil {
+				return nil, err
+			}
+			return newTransactionJSON(included)
+		}
 		// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
 		pooled := api.server.config.Pool.GetPendingTransaction(hash)
 		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)

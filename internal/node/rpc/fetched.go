@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -121,15 +122,30 @@ func deferFailure(ctx context.Context, mayBeStale bool, err error) error {
 	return err
 }
 
-// readPendingNonce returns the nonce that follows the transactions of address in state, in fetched and in the mempool.
-// isSigner states that address has a key, so that no contract can be created there.
-func (s *Server) readPendingNonce(state *execution.State, fetched peerblocks.Blocks, address common.Address, isSigner bool) (uint64, error) {
-	if len(fetched) == 0 {
-		return s.config.Pool.GetPendingNonce(address)
+// findFetchedBlock returns the block of fetched that id names, or nil. id must not be the superfinal block.
+func findFetchedBlock(fetched peerblocks.Blocks, id pinapi.BlockID) *peerblocks.Block {
+	if height, isHeight := id.Height(); isHeight {
+		return fetched.FindBlock(protocol.Height(height))
 	}
-	nonce, nonceErr := state.GetNonce(address)
-	code, codeErr := state.GetCode(address)
-	if err := errors.Join(nonceErr, codeErr); err != nil {
+	hash, isHash := id.Hash()
+	if !isHash {
+		return fetched.GetLast()
+	}
+	if index := slices.IndexFunc(fetched, func(block *peerblocks.Block) bool { return block.Hash() == hash }); index >= 0 {
+		return fetched[index]
+	}
+	return nil
+}
+
+// readLatestNonce returns the nonce that follows the transactions of address in state and in fetched.
+// isSigner states that address has a key, so that no contract can be created there.
+func readLatestNonce(state *execution.State, fetched peerblocks.Blocks, address common.Address, isSigner bool) (uint64, error) {
+	nonce, err := state.GetNonce(address)
+	if err != nil || len(fetched) == 0 {
+		return nonce, err
+	}
+	code, err := state.GetCode(address)
+	if err != nil {
 		return 0, err
 	}
 	if len(code) > 0 || nonce == 0 && !isSigner {
@@ -138,6 +154,18 @@ func (s *Server) readPendingNonce(state *execution.State, fetched peerblocks.Blo
 	nonce, isKnown := fetched.AdvanceNonce(address, nonce)
 	if !isKnown {
 		return 0, errNeedsExecution
+	}
+	return nonce, nil
+}
+
+// readPendingNonce is readLatestNonce, and also counts the transactions in the mempool.
+func (s *Server) readPendingNonce(state *execution.State, fetched peerblocks.Blocks, address common.Address, isSigner bool) (uint64, error) {
+	if len(fetched) == 0 {
+		return s.config.Pool.GetPendingNonce(address)
+	}
+	nonce, err := readLatestNonce(state, fetched, address, isSigner)
+	if err != nil {
+		return 0, err
 	}
 	return s.config.Pool.GetPendingNonceFrom(address, nonce)
 }

@@ -95,7 +95,8 @@ func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
 	node := startSlowNode(t)
 	peer, sender, idleSender := node.peer, node.Accounts[0].Address, node.Accounts[3].Address
 	register := peer.deployRegister()
-	logging := peer.commitBlock(peer.signCall(1, register, encodeSet(1)), peer.signCall(0, register, encodeSet(2))).Transactions()[1]
+	block := peer.commitBlock(peer.signCall(1, register, encodeSet(1)), peer.signCall(0, register, encodeSet(2)))
+	logging := block.Transactions()[1]
 	peer.commitBlock(peer.signTransfer(2))
 	node.followPeer()
 
@@ -104,6 +105,16 @@ func TestSlowNodeGivesAWalletTheAnswersOfAFasterPeer(t *testing.T) {
 			{"eth_blockNumber"},
 			{"eth_getBlockByNumber", "latest", false},
 			{"eth_getTransactionCount", sender, "pending"},
+			// While a receipt is late, viem and ethers search for a replacement of the transaction.
+			{"eth_getTransactionCount", sender, "latest"},
+			{"eth_getTransactionByHash", logging.Hash()},
+			{"eth_getTransactionByHash", common.Hash{1}},
+			{"eth_getBlockByNumber", "latest", true},
+			{"eth_getBlockByNumber", hexutil.Uint64(block.Height()), true},
+			{"eth_getBlockByNumber", hexutil.Uint64(block.Height() + 2), true},
+			{"eth_getBlockByNumber", "0x1", true},
+			{"eth_getBlockByHash", block.Hash(), true},
+			{"eth_getBlockByHash", common.Hash{1}, false},
 			{"eth_getTransactionReceipt", logging.Hash()},
 			{"eth_getTransactionReceipt", common.Hash{1}},
 			{"pin_getReceiptProof", common.Hash{1}},
@@ -131,11 +142,11 @@ func TestSlowNodeRefusesReadsOfTheLatestState(t *testing.T) {
 	register := node.peer.deployRegister()
 	node.followPeer()
 	for name, call := range map[string][]any{
-		"a balance":                      {"eth_getBalance", node.Accounts[0].Address},
-		"a fee history":                  {"eth_feeHistory", 1, "latest"},
-		"a call":                         {"eth_call", jsonObject{"to": register}},
-		"the state at a fetched height":  {"eth_getCode", register, hexutil.Uint64(node.fetchedHeight.Load())},
-		"the senders of a fetched block": {"eth_getBlockByNumber", "latest", true},
+		"a balance":                     {"eth_getBalance", node.Accounts[0].Address},
+		"a fee history":                 {"eth_feeHistory", 1, "latest"},
+		"a call":                        {"eth_call", jsonObject{"to": register}},
+		"the state at a fetched height": {"eth_getCode", register, hexutil.Uint64(node.fetchedHeight.Load())},
+		"the superfinal block":          {"eth_getBlockByNumber", "superfinal", false},
 	} {
 		result, err := node.callMethod(call[0].(string), call[1:]...)
 		require.True(t, client.IsSyncing(err), "%s: result %v and error %v", name, result, err)

@@ -82,10 +82,14 @@ func (api ethAPI) GetStorageAt(ctx context.Context, address common.Address, key 
 // GetTransactionCount implements eth_getTransactionCount. With the tag "pending" it returns the
 // nonce that follows the sender's transactions that this node knows, certified or not.
 func (api ethAPI) GetTransactionCount(ctx context.Context, address common.Address, id *pinapi.BlockID) (json.RawMessage, error) {
-	if getOrZero(id).IsPending() {
+	if block := getOrZero(id); isBlockTag(block) && !block.IsSuperfinal() {
+		readNonce := readLatestNonce
+		if block.IsPending() {
+			readNonce = api.server.readPendingNonce
+		}
 		return api.server.serveFetched(ctx, true, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
-			return bindState(*id, func(_ context.Context, state *execution.State) (any, error) {
-				nonce, err := api.server.readPendingNonce(state, fetched, address, false)
+			return bindState(block, func(_ context.Context, state *execution.State) (any, error) {
+				nonce, err := readNonce(state, fetched, address, false)
 				return hexutil.Uint64(nonce), err
 			})(ctx, chain)
 		})
