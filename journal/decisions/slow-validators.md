@@ -66,7 +66,7 @@ The first version asked distant validators only after all near ones had failed. 
 
 ## Not solved
 
-- A stale estimate is too low more often than a fresh one, and ethers and viem add no margin.
+- A stale estimate is too low more often than a fresh one, and ethers and viem add no margin. It now [includes the sender's own transactions](../bugs/rpc/estimate-ignores-the-senders-receipts.md).
 - `eth_call` and other reads of the state still wait for execution.
 - A validator that stays slower than the load passes 20 s of lag, and then refuses its clients.
 - A follower fetches nothing, because it learns a certificate only after executing the previous one.
