@@ -70,3 +70,4 @@ No load here reached either of them.
 - On a validator without a lease, `eth_call` is refused. ethers reports that as "missing revert data".
 - An estimate on a slow validator can miss another account's transaction of the last 20 s, such as the deployment of the recipient.
 - viem abandons a request after 10 s and repeats it three times. At a lag of 13 s, the first transaction of a new account took 21 s.
+- In a `pinbench` run with stock wallets and one pause of 4 s, every check passed, but 9 of about 200 wallet transactions were refused as syncing. All were scheduled during the pause or the second after it. Neither client retries that error.
