@@ -78,6 +78,7 @@ func TestBatchThatRunsOutOfGasIsSplit(t *testing.T) {
 
 func TestRefusedPositionIsReadAgainAndDoesNotBlockOthers(t *testing.T) {
 	f := newFixture(t)
+	f.addEmptyPositions(f.liquidator.ShortenSweep()) // The second round does not sweep the borrowers.
 	f.openLoan(0, 35_000, coin)
 	f.openLoan(1, 30_000, coin)
 	f.fundLiquidator(100_000)
