@@ -190,7 +190,7 @@ func (s *lendSession) printPayouts(ctx context.Context, _ []string) error {
 }
 
 func (s *lendSession) printPayout(index uint64, payout *settlement.Payout) {
-	s.printResult(formatField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, recorded in block %d", payout.GetStatus(), payout.LocalHeight)),
+	s.printResult(formatField(fmt.Sprintf("payout %d", index), fmt.Sprintf("%s, created in block %d", payout.GetStatus(), payout.LocalHeight)),
 		jsonObject{"index": index, "status": payout.GetStatus().String(), "block": payout.LocalHeight})
 	switch status := payout.GetStatus(); {
 	case status == lend.PayoutStolen:

@@ -94,7 +94,7 @@ func TestLendCoversDepositToRelease(t *testing.T) {
 	f.requireOutput("release "+output+" "+lendPayeeAddress, "DepositReleased")
 	f.requireOutput("output "+output, "released")
 	f.AnchorHead()
-	require.Contains(t, f.requireOutput("payouts", "payout 0: payable"), "payee: "+lendPayeeAddress+" 1 coin")
+	require.Contains(t, f.requireOutput("payouts", "payout 0: payable, created in block"), "payee: "+lendPayeeAddress+" 1 coin")
 }
 
 func TestLendCoversOperationAndLiquidation(t *testing.T) {
