@@ -8,3 +8,9 @@ That does not depend on the number of validators, so the rehearsal has 16, the f
 
 A validator on default settings now keeps every external body, which is 36 GB for this dataset. So these runs set `node.sync.retained_blocks` to a million, more than a run produces.
 A validator then keeps all local blocks and the latest 1,024 external bodies, and the replay downloads the others. `pinbench` did not pass that key to the build of its template, and now does.
+
+## Question for the run on 76 machines
+
+A leader that validates more slowly than the rates now fills its blocks, and a new leader gets fewer copies. That ends the series of replaced leaders in the simulation, which has missed such collapses before.
+Does it on real machines at the default rates, and what does a leader's profile show in an overload? The series needs many entry nodes and distant links, and occurred with 76 validators.
+So this repeats [the scenario of run 4](time-on-150-machines-fourth.toml) with default rates and new seeds.
