@@ -14,3 +14,13 @@ A validator then keeps all local blocks and the latest 1,024 external bodies, an
 A leader that validates more slowly than the rates now fills its blocks, and a new leader gets fewer copies. That ends the series of replaced leaders in the simulation, which has missed such collapses before.
 Does it on real machines at the default rates, and what does a leader's profile show in an overload? The series needs many entry nodes and distant links, and occurred with 76 validators.
 So this repeats [the scenario of run 4](time-on-150-machines-fourth.toml) with default rates and new seeds.
+
+## Questions for the runs on 150 machines
+
+The targets are stated for 150 machines, and the leader's load, the votes and the liars' chance to lead all grow with that number. So only that size shows, for the release's code:
+
+1. Do all promises and bounds of `mission-faults.toml` hold, with the replay?
+2. Do those of `crash.toml`, while [stock wallets use two gateways](release-runs-wallets.toml)?
+3. What do 49 costly liars, of which five lead, two busy gateways and slow machines cost, and what is the capacity for each mix? [This scenario](release-runs-capacity.toml) has those windows.
+
+The three runs share one cluster. One machine builds each dataset and streams it to the others, because building it everywhere took up to 12 minutes in the rehearsal.
