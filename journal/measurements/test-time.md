@@ -58,3 +58,34 @@ The overload test of `test/e2e` passed too, but it has failed on 2 cores, where 
 Rejected: running the simulation beside the networks at an idle priority, and 2 instead of 3 cores for a network of `test/e2e`. Both add contention to tests with timeouts, and the estimate meets the limit without them.
 
 A full run of `.ci/run` at 7912008f took 28.5 minutes on 32 cores with warm caches and up to 22% steal. About 4 of them were [one failing test](../bugs/operations/last-copy-test-kills-before-execution.md); everything else passed.
+
+## Third round: repetition under starvation
+
+Three runs of CI in a row had failed, each in another test. So each test ran by itself in a network namespace, with 4 to 8 others on 8 cores of a busy VM with up to 21% steal.
+A network of `test/e2e` then had about one core, and a scenario about a third of its reservation, as on a host that steals 65% of the CPU time.
+In the runs *with stalls*, a script also suspended one random process of the test at a time, for 250 ms on average and at most 1 s, about 60% of the time. That exposes a test that waits for one node and assumes the same of the others.
+
+| Suite | Runs of a test, package or file | Failures |
+|---|---|---|
+| `test/e2e`, every test | 124 | 1 |
+| `test/e2e`, with stalls | 94 | 0 |
+| `test/scenario` at 500 tx/s, every test | 17 | 4 |
+| Packages with timers, sockets or processes, with `-race` | 54 | 0 |
+| Some of those, with stalls | 17 | 0 |
+| Browser, SDK and client tests, every file | 14 | 0 |
+| Some of those, with stalls | 2 | 0 |
+| On 2 cores: `test/e2e` | 2 | 1 |
+| On 2 cores: `test/scenario` | 1 | 0 |
+
+| Failure | Cause | Change |
+|---|---|---|
+| The overload test on 2 cores: nothing was refused | The generator was late, and offered less than the gas limit admits. A starved run passed with only 211 refusals, none of them for full blocks. | The old workload keeps its assertions, but needs a refusal only if the generator was at most 4 s late. A second workload always needs one: 750 tx/s against a work rate for about 150. On 2 cores it had 1,451 refusals. |
+| The benchmark with separate roles: 2 transactions had no receipt | Stock clients start 1 s after the restart of their only validator, and the scenario let them abandon what it refused while it caught up. | They retry, and every receipt is still required. With the restart 2 s later the old test failed and the new one passed, once each. The roles have 45 instead of 30 s to start, because they took 16. |
+| `catchup` | [Its replay ended too early](../bugs/operations/catch-up-replay-ends-before-its-reorg.md). | The other validators refuse to shorten it. |
+| `split`, with 10 validators on 1.3 cores | Blocks stopped for 13 s, with under a tenth of the reserved cores. | None. It passed on 3.3. |
+
+Reading found one more race, which no run showed: `ps` reports a killed process as a zombie once its main thread has exited, while other threads may still hold its directory lock. The tests now wait for those.
+
+`.ci/run` now lets the networks reserve 27 of 32 cores, through `PINCHAIN_TEST_CORES`. Worked out from the measured durations, that adds about 4 minutes. Half of the cores would add about 17, and exceed the 35 minutes that CI may take.
+
+**Limits.** One to three runs of a test find only frequent failures. On 2 cores, only the tests in the table's last two rows ran; the others had less CPU time than that, but saw 6 to 8 cores.
