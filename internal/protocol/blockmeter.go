@@ -14,9 +14,9 @@ const (
 	skipAllowanceDivisor = 4
 	// countMarginDivisor gives the share of limits.transaction_count that a full block may leave unused.
 	countMarginDivisor = 16
-	// saturationDivisor gives the share of the rates from which a saturated block is full. A leader that delays its
-	// acknowledgements fills the window from about the same load on, so a false claim gains it nothing.
-	saturationDivisor = 2
+	// saturationPercent is the share of the rates from which a saturated block is full. A leader must validate faster than that
+	// to keep its term in an overload, and a false claim raises the base fee from that load on.
+	saturationPercent = 40
 )
 
 // List identifies one of the two lists of transactions in a payload.
@@ -186,7 +186,7 @@ func (m *BlockMeter) AddSkipped(entry Entry) Work {
 }
 
 // IsFull reports whether the block is full if it ends here: less than half of Capacity.MaxBudget is left of the budget
-// or of the window, or paid entries have reached the limit on gas, bytes or count, or a saturated leader uses half of the rates.
+// or of the window, or paid entries have reached the limit on gas, bytes or count, or a saturated leader uses saturationPercent of the rates.
 func (m *BlockMeter) IsFull() bool {
 	limits := m.capacity.Limits
 	return m.capacity.isDepleted(m.GetRoom()) || m.isSaturated && m.reachesSaturatedRate() ||
@@ -199,7 +199,7 @@ func (m *BlockMeter) IsFull() bool {
 func (m *BlockMeter) reachesSaturatedRate() bool {
 	c := m.capacity
 	meanCost := c.ComputeCost(c.ComputeWork(c.Window).Subtract(m.GetWindowRoom())) / time.Duration(m.unacknowledgedCount)
-	return max(c.ComputeCost(m.paid.Sum), meanCost) >= convertMilliseconds(m.elapsedMilliseconds)/saturationDivisor
+	return max(c.ComputeCost(m.paid.Sum), meanCost) >= convertMilliseconds(m.elapsedMilliseconds)*saturationPercent/100
 }
 
 // BuildReport returns what the header records if the block ends here, apart from WorkReport.ParallelClasses.

@@ -98,7 +98,7 @@ func TestLoadBelowTheRatesFillsNoBlock(t *testing.T) {
 	require.True(t, c.addBlock(100, 4, c.addLoad(101*millisecond)).IsFull, "a leader need not overfill")
 }
 
-func TestSaturatedBlockIsFullFromHalfOfTheRates(t *testing.T) {
+func TestSaturatedBlockIsFullFromTwoFifthsOfTheRates(t *testing.T) {
 	c := newMeteredChain()
 	addBlock := func(isSaturated bool, load time.Duration) (isFull bool) {
 		header := protocol.PayloadHeader{Timestamp: c.balance.Timestamp + 100, AcknowledgedHeight: max(c.balance.Height, 2) - 2}
@@ -109,12 +109,12 @@ func TestSaturatedBlockIsFullFromHalfOfTheRates(t *testing.T) {
 	}
 	addBlock(false, 0)
 	for range 10 {
-		require.False(t, addBlock(true, 49*millisecond))
+		require.False(t, addBlock(true, 39*millisecond))
 	}
-	require.True(t, addBlock(true, 50*millisecond))
-	require.False(t, addBlock(false, 90*millisecond), "without the claim")
+	require.True(t, addBlock(true, 40*millisecond))
+	require.False(t, addBlock(false, 70*millisecond), "without the claim")
 	require.True(t, addBlock(true, 10*millisecond), "the mean of three unacknowledged blocks")
-	require.False(t, addBlock(true, 49*millisecond))
+	require.False(t, addBlock(true, 39*millisecond))
 }
 
 func TestPaidEntriesAtALimitFillABlock(t *testing.T) {
