@@ -25,12 +25,53 @@ The simulation had missed it because its slow machines execute slowly too, so th
 
 ## Decision
 
-A payload can claim that its leader is saturated, and its block is then full from half of the rates on. The leader claims that while its validation queue has not been empty for a block interval.
+A payload can claim that its leader is saturated, and its block is then full from 40% of the rates on. The leader claims that while its validation queue has not been empty for a block interval.
 Everything else already follows full blocks: the idle counter, the limit on forwarding, admission and the base fee.
 
-Any rule that keeps a slow honest leader also keeps a liar with the same throughput. Half of the rates is what a liar already gets by delaying its acknowledgements, so the claim weakens no stated bound.
+Any rule that keeps a slow honest leader also keeps a liar with the same throughput. We first chose half of the rates, which a liar already gets by delaying its acknowledgements. That was too high for [real machines](#on-76-machines).
+The price of 40% is that a liar can raise the base fee, or excuse an omission while it rises, from that load on instead of about 55%. The mission load is 19%.
 
-The four sources of copies are fixed too. They waste the cores on which the leader must reach that half.
+The four sources of copies are fixed too. They waste the cores on which the leader must reach that share.
+
+## Each change by itself
+
+These are single runs of 31 simulated validators at `-scale 1`, with the share still at half. They get 12,200 tx/s for 9 s, validate about 70% of the rates (`ValidationWait` of 220 µs), and the leader hangs after 4 s.
+
+| Code | Honest leaders replaced | Most pool traffic of a leader, MiB | Receipts a second from 4 to 9 s |
+|---|---|---|---|
+| All changes | 0 | 69 | 6,318 |
+| Without the claim | 11 | 161 | 6,501 |
+| Without dropping repetitions of queued or executed transactions | 1 | 105 | 5,916 |
+| Without the pause of excused relays | 0 | 98 | 6,275 |
+| With credit on receipt | 0 | 76 | 6,285 |
+| With a leader that validates late batches | 0 | 69 | 6,318 |
+
+So the claim ends the changes of leader, and the others only save traffic. The last row shows no gain, and the simulation cannot measure the fewer locks. Without the claim nothing is refused, and the median wait is 5.8 s.
+An entry node now also ranks its backlog at most twice in a block interval. That took the users' p99 beside bots from 1.56 to 1.37 s, as the mean of six seeds.
+
+| Other simulated runs | Honest leaders replaced: before; with half; with 40% |
+|---|---|
+| 76 validators, that overload, a wait of 200 µs | 12; 0; not run |
+| 150 validators, the same | not run; 0; not run |
+| 76 validators, seven costly leaders in a row, 220 µs | 2; 0; not run |
+| 31 validators, 9,200 tx/s, 320 µs (54% of the rates) | not run; 2; 0 |
+| The same, 400 µs (47%) | not run; 10; 0 |
+
+The random seeds have no such wait, and changed little. Of the 428 smaller seeds up to 450, 24 violated a property before and 17 do now. Of all 950, 46 do. Those that we read have a leader that executes slowly.
+Seed 492 violates property 4 and did not before. Of the three known failures with 150 validators, seed 360 now passes, and so do the seven other seeds that we ran, with the share at half. The five known failures among the named cases remain.
+
+## On 76 machines
+
+Commit 26f7a4d5's node, with the share at half, ran the scenario of run 4 at the default rates. No honest leader fell after the liars. At 12,000 tx/s it had 7,685 receipts a second and 6 changes of leader, against 5,344 and 14 in run 2.
+At 19,000 tx/s it had 7,915 and 9, and it recovered afterward.
+
+Terms under overload mostly lasted 1.5 to 5 s, and most still ended on the idle counter. In 24 whole seconds of those terms, blocks used 21 to 81% of the rates, with a median of 56%. Seven were below 50% and two below 40%.
+A fifth of their blocks had room, which is just what witnesses tolerate. We therefore lowered the share to 40%. This entry has no real run of that.
+
+## What remains
+
+- Those leaders still received 400 to 600 Mbit/s, and one fell on the order counter with full blocks. A saturated leader orders by tip only in two classes, because it has not pooled the rest. Announcing hashes instead of copies was not tried.
+- After a costly backlog of 64 wallets on 16 machines, busy keys with a low tip got no share of the turn list for 45 to 57 s. Their waiting work ranks them last. That run preceded this change, which does not address it.
 
 ## Tried and rejected
 

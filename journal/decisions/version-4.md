@@ -15,7 +15,7 @@ Each difference from version 3 is a named field of `protocol.Rules`, so that sto
 | The block interval, the work rates and the window are limits of an epoch | [Transaction path](transaction-path-review.md) |
 | A payload carries an acknowledged height, and the blocks above it share the window | The same |
 | One definition of a full block, one of its duration, and an allowance for invalid entries | The same |
-| A saturated leader's block is full from half of the rates on | [A saturated leader](saturated-leader.md) |
+| A saturated leader's block is full from 40% of the rates on | [A saturated leader](saturated-leader.md) |
 | Two lists in a payload: by tip, and by sender in turn | The same |
 | The block that carries a seed records the leaders whose terms ended early | The same |
 | Work is priced for each opcode | [Opcode prices](opcode-prices.md) |
