@@ -58,7 +58,7 @@ An entry node now also ranks its backlog at most twice in a block interval. That
 | The same, 400 µs (47%) | not run; 10; 0 |
 
 The random seeds have no such wait, and changed little. Of the 428 smaller seeds up to 450, 24 violated a property before and 17 do now. Of all 950, 46 do. Those that we read have a leader that executes slowly.
-Seed 492 violates property 4 and did not before. Of the three known failures with 150 validators, seed 360 now passes, and so do the seven other seeds that we ran, with the share at half. The five known failures among the named cases remain.
+Seed 492, whose leader is slowed down sixfold, now violates property 4, and passes without the claim: a saturated block can be full below the half of the capacity that the check demands. Of the three known failures with 150 validators, seed 360 now passes, and so do the seven other seeds that we ran, with the share at half. The five known failures among the named cases remain.
 
 ## On 76 machines
 
