@@ -67,15 +67,17 @@ In the runs *with stalls*, a script also suspended one random process of the tes
 
 | Suite | Runs of a test, package or file | Failures |
 |---|---|---|
-| `test/e2e`, every test | 124 | 1 |
+| `test/e2e`, every test | 128 | 1 |
 | `test/e2e`, with stalls | 94 | 0 |
-| `test/scenario` at 500 tx/s, every test | 17 | 4 |
+| `test/scenario` at 500 tx/s, every test | 18 | 4 |
 | Packages with timers, sockets or processes, with `-race` | 54 | 0 |
-| Some of those, with stalls | 17 | 0 |
+| Some of those, with stalls | 18 | 0 |
 | Browser, SDK and client tests, every file | 14 | 0 |
 | Some of those, with stalls | 2 | 0 |
-| On 2 cores: `test/e2e` | 2 | 1 |
-| On 2 cores: `test/scenario` | 1 | 0 |
+| On 2 cores: `test/e2e` | 12 | 1 |
+| On 2 cores: `test/scenario` | 13 | 0 |
+
+Three of the four failures of scenarios are `catchup` before its fix, two of them with an attempt that made it worse. No test failed after its change.
 
 | Failure | Cause | Change |
 |---|---|---|
@@ -88,4 +90,5 @@ Reading found one more race, which no run showed: `ps` reports a killed process 
 
 `.ci/run` now lets the networks reserve 27 of 32 cores, through `PINCHAIN_TEST_CORES`. Worked out from the measured durations, that adds about 4 minutes. Half of the cores would add about 17, and exceed the 35 minutes that CI may take.
 
-**Limits.** One to three runs of a test find only frequent failures. On 2 cores, only the tests in the table's last two rows ran; the others had less CPU time than that, but saw 6 to 8 cores.
+**Limits.** One to six runs of a test find only frequent failures. `test/consensus`, the forge tests and a few packages that only compute were not repeated.
+On under 2 shared cores, `costly_payloads` passed only after 3 of the 4 terms that may end by a timeout; it reserves 16. On 2 cores, only the tests in the table's last two rows ran; the others had less CPU time than that, but saw 6 to 8 cores.
