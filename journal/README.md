@@ -5,7 +5,7 @@ An entry describes the code and the measurements of its time. [The manual](../do
 
 | Area | Entries |
 |---|---|
-| Reference for comparisons | [The baseline](measurements/baseline.md), [comparison with it](measurements/baseline-comparison.md) |
+| Reference for comparisons | [The baseline](measurements/baseline.md), [comparison with it](measurements/baseline-comparison.md), [release 0.2.0 against earlier commits](measurements/release-against-earlier-commits.md), [figures of earlier commits](measurements/figures-of-earlier-commits.md) |
 | Full scale | [The mission on 150 machines](measurements/full-scale.md), [latency and saturation with a stable leader](measurements/saturation.md), [where the time goes, against the limit](measurements/time-on-150-machines.md) |
 | Protocol | [The pin rule](decisions/pin-rule.md), [pin lag and anchoring](decisions/lag-and-anchoring.md), [timestamp bounds](decisions/timestamps.md), [epochs](decisions/epochs.md), [retired keys](decisions/retired-keys.md), [ended epochs](decisions/ended-epochs.md), [version 4](decisions/version-4.md) |
 | External chain | [Peers on real networks](decisions/external-peers.md), [spending on anchors](decisions/anchor-spending.md), [execution during a split](decisions/split-prefetch.md), [relay of transactions](decisions/transaction-relay.md), [emptying an anchor wallet](decisions/anchor-wallet-withdrawal.md) |
