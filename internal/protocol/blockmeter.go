@@ -15,7 +15,7 @@ const (
 	// countMarginDivisor gives the share of limits.transaction_count that a full block may leave unused.
 	countMarginDivisor = 16
 	// saturationPercent is the share of the rates from which a saturated block is full. A leader must validate faster than that
-	// to keep its term in an overload, and a false claim raises the base fee from that load on.
+	// to keep its term in an overload, and a false claim raises the base fee from about half of that load on.
 	saturationPercent = 40
 )
 

@@ -220,6 +220,17 @@ func TestRelaysAfterTheFirstBatchWaitForABlockThatDoesNotExcuseThem(t *testing.T
 	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, excused}}, h.sent[1:])
 }
 
+func TestFullBlockDoesNotExcuseABlockWithRoomOfTheSameTick(t *testing.T) {
+	h := newHarness(t)
+	h.addFullBlocks(2, ordinaryTip)
+	h.declareLate(spec{Sender: 1})
+	omitted := h.declareLate(spec{Sender: 2})
+	h.sent = nil
+	h.executeBlock()
+	h.addFullBlocks(1, ordinaryTip)
+	require.Equal(t, []sentMessage{{mempool.KindRelayed, 0, omitted}}, h.sent)
+}
+
 func TestLeaderValidatesNoLateBatch(t *testing.T) {
 	h := newHarness(t)
 	h.leader = self

@@ -44,17 +44,22 @@ func (m *Monitor) relayTransactions(now time.Time) {
 	}
 }
 
-// isExcused reports whether the last block would have added nothing to the wait of t. A relay would then be one more copy
-// for a leader that is busy, or that has yet to pool the backlog of its predecessor.
+// isExcused reports whether neither the last block nor any other since the last relay would have added to the wait of t. A relay
+// would then be one more copy for a leader that is busy, or that has yet to pool the backlog of its predecessor.
 func (m *Monitor) isExcused(t *witnessedTransaction) bool {
-	if len(m.recentBlocks) == 0 {
-		return false
+	for index, block := range slices.Backward(m.recentBlocks) {
+		if index < len(m.recentBlocks)-1 && block.observedAt.Before(m.relayedAt) {
+			break
+		}
+		var trial counters
+		if block.acknowledgedHeight >= m.witnessed.inheritedHeight {
+			trial.addBlock(block, t.Transaction, t.tip)
+		}
+		if trial.getWait() > 0 {
+			return false
+		}
 	}
-	var trial counters
-	if last := m.recentBlocks[len(m.recentBlocks)-1]; last.acknowledgedHeight >= m.witnessed.inheritedHeight {
-		trial.addBlock(last, t.Transaction, t.tip)
-	}
-	return trial.getWait() == 0
+	return len(m.recentBlocks) > 0
 }
 
 // listDueRelays returns a queue for each entry node that has one: repetitions first, and then the highest tips.
