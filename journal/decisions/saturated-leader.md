@@ -30,6 +30,7 @@ Everything else already follows full blocks: the idle counter, the limit on forw
 
 Any rule that keeps a slow honest leader also keeps a liar with the same throughput. We first chose half of the rates, which a liar already gets by delaying its acknowledgements. That was too high for [real machines](#on-76-machines).
 The price of 40% is that a liar can raise the base fee, or excuse an omission while it rises, from that load on instead of about 55%. The mission load is 19%.
+A [review](../measurements/review-before-the-release.md) corrected that: a liar that shapes its blocks needs only 18% for the fee and 21% for an omission. It also found a bug in the pause of relays.
 
 The four sources of copies are fixed too. They waste the cores on which the leader must reach that share.
 
