@@ -2,9 +2,54 @@
 
 Every run was on an otherwise idle VM with 32 AMD EPYC vCPUs, whose host has other tenants. *Steal* is the share of the VM's CPU time that the host withheld, from `vmstat 5`.
 
+## Against dc017e0
+
+The previous release and commit `1dce8d18` alternated three times, the older one first, with seeds 5221 to 5223 and default settings. Each used its own `pinbench`, and built its own dataset of 5.3 million outputs.
+Four validators had 4 cores each, and each served a quarter of the clients. There was no link delay. Every run passed every check that it exercised, and none replayed.
+
+```sh
+SCENARIO=release-against-dc017e0.toml   # in this directory
+make build && bin/pinbench prepare $SCENARIO --dir $PWD/dataset
+bin/pinbench run $SCENARIO --cores 4 --dir $PWD/dataset --seed SEED --report report.json
+```
+
+In [the scenario](release-against-dc017e0.toml), the window of 12,000 tx/s lasts 60 s, that of 6,000 lasts 22 s, that of 3,000 lasts 6 s, and the others 13 s. Each cell has the three runs. A p99 is infinite if over 1% of the transactions failed.
+
+| Offered tx/s | Measure | `dc017e0` | `1dce8d18` |
+|---|---|---|---|
+| 3,000 | p99, ms | 179, 161, 159 | 158, 151, 153 |
+| 6,000 | p99, ms | 227, 224, 236 | 191, 190, 183 |
+| | Cores of the busiest validator | 2.48, 2.34, 2.50 | 2.05, 1.98, 1.88 |
+| 8,000 | p99, ms | 315, 264, 316 | 227, 209, 208 |
+| 9,000 | p99, ms | Infinite, 304, infinite | 437, 249, 223 |
+| 10,000 | p99, ms | Infinite in all | 229, 236, 222 |
+| 12,000 | p99, ms | Infinite in all | 278, 618, 300 |
+| | Failed transactions, of about 720,000 | 246,105, 210,326, 243,330 | 0, **1,475**, 0 |
+| | Receipts a second | 8,122, 8,780, 8,411 | 11,986, 11,965, 11,974 |
+| 14,000 | p99, ms | Infinite in all | Infinite in all |
+| | Receipts a second | 8,048, 8,460, 7,829 | 13,665, 13,609, 13,438 |
+| 16,000 | p99, ms | Infinite in all | Infinite in all |
+| | Receipts a second | 7,550, 8,330, 7,593 | 15,437, 14,312, 13,444 |
+| The whole run | Changes of leader in the windows | 1, 3, 1 | 0, 0, 0 |
+| | Bytes for a receipt, of the validator that wrote most | 3,822, 3,991, 3,872 | 1,749, 1,997, 1,928 |
+| | Steal, %: mean | 0.2, 0.0, 0.1 | 0.3, 0.1, 0.1 |
+| | Steal, %: highest in 5 s | 6, 1, 4 | 14, 4, 3 |
+
+| Target | Required | The three pairs | Result |
+|---|---|---|---|
+| Highest load at a p99 under 1 s, as a ratio | 2 | 1.5, 1.33, 1.5 | **Miss** |
+| CPU time at 6,000 tx/s, as a ratio | 0.55 | 0.83, 0.85, 0.75 | **Miss** |
+| Bytes written for a transaction | 2,000 | 1,749, 1,997, 1,928 | Met, narrowly |
+
+- The release held 12,000 tx/s for 60 s in every run, but 0.2% of the transactions failed in the second. We did not keep the logs that would show why.
+- The loads of `dc017e0` were held for only 13 s, which favors it. No load between 12,000 and 14,000 was tried.
+- At 14,000 tx/s, 5 to 6% of the transactions failed, with 3.4 to 3.7 of a validator's 4 cores busy.
+- The CPU time includes serving the clients. The report names only the busiest validator of a window, so it does not separate voter and leader.
+- The bytes are an average over about 10,000 tx/s. At a lower load, the Bitcoin blocks add more to each transaction.
+
 ## Go benchmarks
 
-These runs are of commit `3e2198db`, without a guiding profile. The four benchmarks ran at the same time, each with `GOMAXPROCS=4` on 4 vCPUs of its own, so they shared caches and memory bandwidth.
+These runs are of commit `3e2198db`, shortly before `1dce8d18`, without a guiding profile. The four benchmarks ran at the same time, each with `GOMAXPROCS=4` on 4 vCPUs of its own, so they shared caches and memory bandwidth.
 The steal was 0.04% on average, and at most 4%.
 
 ```sh
