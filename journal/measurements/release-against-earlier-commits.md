@@ -47,6 +47,63 @@ In [the scenario](release-against-dc017e0.toml), the window of 12,000 tx/s lasts
 - The CPU time includes serving the clients. The report names only the busiest validator of a window, so it does not separate voter and leader.
 - The bytes are an average over about 10,000 tx/s. At a lower load, the Bitcoin blocks add more to each transaction.
 
+## Against the baseline
+
+[The baseline](baseline.md), `fe7363d`, and `1dce8d18` alternated three times, the baseline first, with seeds 5231 to 5233. Four validators had 4 cores each, and the dataset had 41.3 million outputs.
+
+Today's `pinbench` cannot start the baseline, which rejects the key `consensus.seed_addresses`. So each commit ran with **its own `pinbench`, client and contracts**.
+The baseline's has neither link delays nor faults. These runs therefore have no link delay, unlike [the earlier comparison](baseline-comparison.md), and the shell paused validator 3 with `SIGSTOP` from 10 s to 40 s after the warm-up.
+
+```sh
+make build && bin/pinbench prepare release-against-baseline-loads.toml --dir $PWD/dataset
+OPTIONS="--cores 4 --dir $PWD/dataset --seed SEED"
+bin/pinbench run release-against-baseline-pause.toml $OPTIONS --name pause
+bin/pinbench run release-against-baseline-loads.toml $OPTIONS --name loads --set duration=48s --set load.rate=RATE1 \
+  --set 'phase=[{at="12s",load={rate=RATE2}},{at="24s",load={rate=RATE3}},{at="36s",load={rate=RATE4}}]'
+```
+
+The check of the first run's record was suspended until the second run's load had ended. **The host disturbed two of the six rounds**, one of each commit. Each cell has the three seeds.
+
+| Steal, % | Baseline | `1dce8d18` |
+|---|---|---|
+| Mean | **6.0**, 0.0, 0.0 | 0.4, **11.4**, 0.1 |
+| Highest in 5 s | **25**, 0, 0 | 3, **51**, 3 |
+
+### Highest sustained load
+
+As in the earlier comparison, a step of 12 s is sustained if its p99 is under 2 s and no transaction fails. All six runs passed their checks.
+
+| Commit | Offered tx/s | p99, ms | Failed transactions | Receipts a second |
+|---|---|---|---|---|
+| Baseline | 400 | 1,267, 404, 471 | 0 | 412, 407, 395 |
+| | 550 | 794, 428, 445 | 0 | 540, 549, 545 |
+| | 700 | Infinite, 829, 607 | 396, 0, 0 | 473, 698, 688 |
+| | 850 | Infinite, 1,134, 1,100 | 2,906, 0, 0 | 579, 815, 804 |
+| `1dce8d18` | 8,000 | 231, infinite, 203 | 0, 39,256, 0 | 7,988, 5,747, 7,992 |
+| | 10,000 | 281, infinite, 260 | 0, 74,825, 0 | 9,959, 7,468, 9,875 |
+| | 12,000 | 685, 335, 279 | 0, 1, 0 | 11,735, 11,971, 11,968 |
+| | 14,000 | Infinite in all | 23,132, 1,732, 12,074 | 12,466, 13,877, 12,882 |
+
+**The factor is 14 in the one undisturbed pair: 12,000 against 850 tx/s.** It is 22 in the first pair, where the baseline was disturbed. In the second, the release sustained no step by that rule:
+its generator was over 4 s late in the first two steps, and one transaction failed in the third. 850 was the baseline's last step. It failed at 1,000 in the rehearsal below and in all three runs of the earlier comparison.
+
+### One of four validators paused, at 550 tx/s
+
+| p99, ms | Baseline | `1dce8d18` |
+|---|---|---|
+| Before the pause | Infinite, 464, 460 | 133, 127, 127 |
+| Its first 10 s | Infinite, 3,146, 3,404 | 138, 130, 132 |
+| The next 17 s | Infinite, 3,384, 2,045 | 135, 127, 128 |
+
+The factor of the last row is 27 and 16. The baseline's first run failed `blocks_continue`, with 13 s without a block before the pause, so it gives no factor. The other five runs passed their checks.
+
+Two things favor the release here. Its leader never changed, so the paused validator was not its leader, while the baseline's proposer changes with each block. And link delays would add to both latencies, which lowers the ratio: the earlier comparison had them, and found 4.4 to 4.9.
+
+### The rehearsal
+
+One pair with commit `f49ca26d` and seed 5211 ran on another VM, with at most 1% steal, and passed its checks. It used the loads of the scenario file.
+The baseline sustained 550 tx/s (p99 1,257 ms) and not 700 (2,549 ms), and `f49ca26d` sustained 12,000 (301 ms) and not 14,400. With the pause, the p99 of the last window was 4,481 against 129 ms.
+
 ## Go benchmarks
 
 These runs are of commit `3e2198db`, shortly before `1dce8d18`, without a guiding profile. The four benchmarks ran at the same time, each with `GOMAXPROCS=4` on 4 vCPUs of its own, so they shared caches and memory bandwidth.
