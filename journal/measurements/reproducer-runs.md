@@ -1,7 +1,44 @@
 # Runs of the testers' scripts
 
 Independent model testers wrote 111 scripts, each of which shows one bug of `171c36d` or `dc017e0` on real processes. They are not in the repository.
-A model that wrote none of the fixes ran them against `9a42fa11`, each in its own network namespace. The 14 for the bugs of `dc017e0` passed again at `3e2198db`.
+
+## The release, at `1dce8d18`
+
+A model that wrote neither the code nor the adaptations ran all 111 scripts once, with the [adaptations](#adaptations) below. **All passed at the first run**, in 9 minutes. There was no first failure to report.
+Each had its own network namespace. Twelve at a time shared 16 cores, with at most 7% steal. The six of `limits` then ran two at a time, on 8 cores each.
+Those cores were not idle, because up to three of the runs against `171c36d` shared them. `make demo` also passed in a fresh clone, in 26 s after the build.
+
+### Are the adapted copies as strict?
+
+Five copies also ran against `171c36d`, and each showed its bug there:
+
+| Copy | At `171c36d` | At `1dce8d18` |
+|---|---|---|
+| `clients/pruned-node-eviction-is-final-error` | Code 4444, without the hash | Code 4, with the hash |
+| `execution/slow-sync-empties-all-blocks` | 0 of 4 transfers in 64 s | 4 of 4 in 1.6 s |
+| `lending/known-d21-small-amounts-stuck` | The release failed, and the precompile kept the value | Paid |
+| `reports/failed-table-write-never-exits` | Still running after 125,605 failed writes | Exited |
+| `reports/future-genesis-time-throttles-chain` | 33 s ahead, and 36 of 300 transactions executed | 0 s ahead, and 300 of 300 |
+
+The other 19 were only compared with their originals by reading. Most need commands or flags that the old code lacks. The reading found no relaxed limit, but these passes show less than the originals asked:
+
+| Script | What its pass does not show |
+|---|---|
+| `bitcoin/unrelayed-migration-is-never-announced-again` | That Bitcoin Core behaves so: the adaptation added `forcerelay` to the mock. |
+| `operator/unpruned-backfills-forever` | That the node recovers by itself. An operator must run `give-up-history`. |
+| The four copies that run `skip-end-scan` | That a node answers beside a stopped external chain by default. It does not. |
+| `bitcoin/payment-fee-follows-fee-filter`, unchanged | Anything about the fees of children. It compares the fees of replaced payments, and a payment now has one fixed fee: all eight sends paid 660 satoshis. |
+| `bitcoin/fee-filter-rise-stops-anchoring`, unchanged | That the release is paid. Its verdict checks only the anchors, and its last line said "the release is not paid", as in both earlier runs. |
+
+The last script never funds the custodian's fee wallet, so the payment stays below the fee filter, as [documented](../../docs/lend/custodian.md#fees).
+A stricter copy funds the wallet and requires the payment. It passed in one run: the release was paid within 34 Bitcoin blocks.
+
+`core/lying-upstream-delays-follower` passes with "0 of 0 receipts", because the follower refused all 12 reads as syncing. That is the expected result.
+The table of adaptations omits one change: the harness of `execution` masks the bit of the work report that marks a full block.
+
+## The first run, at `9a42fa11`
+
+A model that wrote none of the fixes ran the scripts against `9a42fa11`, each in its own network namespace. The 14 for the bugs of `dc017e0` passed again at `3e2198db`.
 
 | Result | Scripts |
 |---|---|
@@ -13,7 +50,7 @@ A model that wrote none of the fixes ran them against `9a42fa11`, each in its ow
 No run showed a bug of the node. Up to 10 networks shared 4 cores with other work, and a validator often got a tenth of a core.
 One pass proves little for a bug that depends on timing. The other scripts of `limits` also had 4 cores instead of 8, and the adapted copies were not run against the old code.
 
-## Second runs
+### Second runs
 
 | Script | First run | Second run |
 |---|---|---|
@@ -24,7 +61,7 @@ One pass proves little for a bug that depends on timing. The other scripts of `l
 | `lending/known-c15-price-bound` | Error: the deployment timed out | Passed |
 | `lending/lost-state-stops-claims` | Error: canceled after 10 minutes | Passed in 72 s |
 
-## Adaptations
+### Adaptations
 
 A node's `block_interval` has no effect under rules version 4, so the scripts that set it would have run without their trigger.
 
@@ -55,7 +92,7 @@ A node's `block_interval` has no effect under rules version 4, so the scripts th
 | `reports/future-genesis-time-throttles-chain` | Validators wait for the genesis time. The copy sets it 45 s ahead instead of 8 hours. |
 | `reports/release-binary-needs-adx` | It ran the program of the release archive, because only `make` sets the compiler flag. |
 
-## Passed at the first run
+### Passed at the first run
 
 | Area | Scripts |
 |---|---|
