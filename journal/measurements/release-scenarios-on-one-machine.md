@@ -28,7 +28,7 @@ Four validators with one core each get 6,000 tx/s for 20 s.
 | 110305 | 2,596 | 89% | 0 | 2 to 4 s | 140 ms |
 | 110306 | 2,657 | 87% | 1, with the logged cause `unknown` | 2 to 4 s | 140 ms |
 
-The file bounds neither the share nor the leaders. The stricter bounds of `crash.toml`, 90% and no honest leader replaced, would have failed all three runs for the share, and the third also for its leader.
+The file bounds neither the share nor the leaders. For comparison, `crash.toml` permits no replaced honest leader, and requires 90% of a peak that it measures in a separate window.
 
 ## `hostile`
 
