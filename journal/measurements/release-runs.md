@@ -56,7 +56,7 @@ All three runs are of commit 1dce8d18, on one cluster with the mission's machine
 **These VMs were slower than those of the earlier run.** At 3,000 tx/s the hosts took 11% of the median VM's CPU time, and over 44% of a tenth of them. Execution took 100 µs for a transaction instead of 71.
 So the runs do not show whether the code has become slower or faster since 22225f8f. We did not replace slow machines.
 
-Our mistakes cost about 250 of the 1,000 core-hours:
+Our mistakes cost about 220 of the 1,000 core-hours:
 
 - Streaming one machine's dataset along a chain of all others ran at the slowest VM's speed, 15 to 30 MB/s.
 - To extend that copy's timeout we suspended processes by name. That also suspended the command's own supervisor, and blocked us for 10 minutes.
@@ -120,7 +120,7 @@ The others mostly wait, for the next block and for the two hops of shards and of
 | Plain mix at 10,000/s | **1,163 / infinite** | 8,537 | 33,787 | 2 |
 | Light mix at 18,000/s | **3,357 / infinite** | 11,428 | 124,990 | 4 |
 
-With the liars, `pinbench` made honest leaders resign until five liars had led, which took 19 s. Each such handover also moved the backlog, so this window is harder than that of 22225f8f, in which no client that can fail over lost a transaction.
+With the liars, `pinbench` made honest leaders resign until at least five liars had led. Each such handover also moved the backlog, so this window is harder than that of 22225f8f, in which no client that can fail over lost a transaction.
 The changes at half speed are such resignations too, apart from one.
 
 ## The price crash
