@@ -141,3 +141,37 @@ The changes at half speed are such resignations too, apart from one.
 | All at half speed, at twice their peak | Infinite | **60%** of the peak; highest tips **3,434** | **14** |
 
 So a few senders no longer crowd the others out, even at 25,000 a second, while an overload by many senders still replaces leaders in a row. The half-speed windows began with the backlog of the first overload.
+
+## The mission with faults
+
+`mission-faults.toml`, seed 39101. **All nine promises held**, with the replay, over 1.55 million receipts and 149 million answers. **It failed 14 bounds.**
+Three faults also count as failed: four VMs were still behind at the end, and the hosts of the censoring liars did not all select the same leaders. The slowest VM executed more slowly than the load from the warm-up on, and served clients again only two minutes after the load had ended.
+
+| Window | p50 / p99, ms | p99 of the first 10 to 12 s | Bound of the scenario |
+|---|---|---|---|
+| Healthy, with the leader in region c | **356 / 622** | | 270 / 450 |
+| 52,000 queries a block; in a split; in a reorg of 8 | 388 / **797**; 382 / 554; 384 / **1,013** | | 700 |
+| A split of 105 and 45; a reorg of 8 | 308 / 479; 360 / **602** | | 550 |
+| A reorg of 24 | 375 / 949 | | 2,000 |
+| A validator returns from 20,008 blocks behind | At most 321 / 485 | | 2,000 |
+| 49 lose power, with the leader | 625 / **1,076** | 2,844 | 650 |
+| 49 are cut off | 493 / **843** | 2,151 | 650 |
+| A key is replaced | 338 / 1,085 | | 1,500 |
+| 49 censor, and tell nine more lies | 341 / 538 | 3,301 | 1,500 |
+| 49 delay transactions | 353 / 557 | 2,572 | 1,500 |
+| With hostile wallets at ten times the budget | 1,224 / **114,438** | | 1,500 |
+| Every later window | **p99 infinite** | | 1,000 to 1,500 |
+
+- The returning validator voted after 7.6 s, and answered after 82 s by snapshot. It returned with the genesis state, whose pin is above the 20,000 blocks, so it did not have to search them. A node that must needs [at least 277 s](../decisions/snapshots.md#answering-within-2-minutes-after-20000-external-blocks).
+- In the first 230 s, 23 to 73 transactions failed in each window, all of clients with one endpoint.
+- The hostile wallets had the effect of the rehearsal. Their 323 admitted transactions were still executing during the ramp, which therefore reached only 4,900 receipts a second.
+- With 49 down or lying, the p99 until superfinality was up to 33 external blocks, against a bound of 16. In the rehearsal it was at most 13 in those windows. We did not examine it.
+
+## What stands in the way
+
+| Gap | Measurement | What might close it |
+|---|---|---|
+| An overload by many senders | At 9,000 tx/s the leader is 18% idle. At 12,000, 16 leaders fell in 60 s, 11 of them for a late transaction, although 69% of the blocks were full. | The leader validates, pools and proposes every transaction, and also executes. Validation would have to move off the leader, as in [the lanes](../decisions/transaction-lanes.md). Lowering the share at which a saturated block is full did not do it, and lets a liar raise the base fee. |
+| Hostile wallets with high tips | 323 costly transactions kept blocks full for over a minute. | Admission counts the age of what waits, and not its work. A bound on the admitted work, and a turn list that does not count waiting work against a sender, were not tried. |
+| The healthy latency | 3.3 and 2.5 times the limit, on machines that are half idle. It was 100 to 150 ms higher with the leader in region c. | A leader that resigns in favor of a better-placed one; blocks of 50 ms. |
+| Clients with one endpoint | A tenth of the VMs lost over 44% of their CPU time. | Machines with their own cores. No run had such machines. |
