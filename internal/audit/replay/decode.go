@@ -127,16 +127,25 @@ func formatValue(value any) any {
 		return hexutil.Bytes(value)
 	case *big.Int:
 		return (*hexutil.Big)(value)
-	case uint8: // Status is the only uint8 that is formatted.
-		return bitcoin.Status(value).String()
 	}
-	tuple := reflect.ValueOf(value)
-	if tuple.Kind() != reflect.Struct {
+	switch composite := reflect.ValueOf(value); composite.Kind() {
+	case reflect.Slice:
+		elements := make([]any, composite.Len())
+		for index := range elements {
+			elements[index] = formatValue(composite.Index(index).Interface())
+		}
+		return elements
+	case reflect.Struct:
+		formatted := fields{}
+		for field, member := range composite.Fields() {
+			if name := field.Tag.Get("json"); name == "status" { // The ABI has no enum types.
+				formatted[name] = bitcoin.Status(member.Interface().(uint8)).String()
+			} else {
+				formatted[name] = formatValue(member.Interface())
+			}
+		}
+		return formatted
+	default:
 		return value
 	}
-	formatted := fields{}
-	for field, member := range tuple.Fields() {
-		formatted[field.Tag.Get("json")] = formatValue(member.Interface())
-	}
-	return formatted
 }

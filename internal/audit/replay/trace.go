@@ -2,9 +2,9 @@ package replay
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/json"
 	"io"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -36,7 +36,7 @@ type tracer struct {
 func (t *tracer) clearCalls() { t.calls = nil }
 
 func (t *tracer) recordCall(transactionHash common.Hash, call precompile.Call) {
-	call.Input, call.Output = bytes.Clone(call.Input), bytes.Clone(call.Output)
+	call.Input, call.Output, call.StoredIDs = slices.Clone(call.Input), slices.Clone(call.Output), slices.Clone(call.StoredIDs)
 	t.calls = append(t.calls, tracedCall{call, transactionHash})
 }
 
