@@ -201,7 +201,7 @@ func (d *directory) openTable(name string) (*table, error) {
 	if opened.isMapped {
 		// Readahead for a search would push the output index out of the page cache.
 		opened.adviseAccess(unix.MADV_RANDOM)
-		runtime.AddCleanup(opened, func(data []byte) { _ = unix.Munmap(data) }, opened.data)
+		opened.cleanup = runtime.AddCleanup(opened, func(data []byte) { _ = unix.Munmap(data) }, opened.data)
 	}
 	return opened, nil
 }

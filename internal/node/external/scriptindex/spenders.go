@@ -14,7 +14,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
@@ -40,7 +39,7 @@ const (
 type spenderStore struct {
 	config    Config
 	directory *directory
-	tables    *lru.Cache[chainhash.Hash, *table]
+	tables    *tableCache
 	// followedHeight is that of the last pin for whose spent window followPins has written the tables.
 	followedHeight atomic.Uint32
 	// writeMutex allows one write at a time.
@@ -48,7 +47,7 @@ type spenderStore struct {
 }
 
 func newSpenderStore(config Config, directory *directory) *spenderStore {
-	return &spenderStore{config: config, directory: directory, tables: lru.NewCache[chainhash.Hash, *table](min(int(config.SpentWindow)+spenderMargin, maxOpenSpenderTables))}
+	return &spenderStore{config: config, directory: directory, tables: newTableCache(min(int(config.SpentWindow)+spenderMargin, maxOpenSpenderTables))}
 }
 
 func formatSpenderName(block *headertree.Node) string {
@@ -149,22 +148,20 @@ func (s *spenderStore) findSpender(block *headertree.Node, id bitcoin.OutputID) 
 	if err := s.writeTable(block); err != nil {
 		return spender, err
 	}
-	s.tables.Remove(block.Hash())
+	s.tables.removeTable(block.Hash())
 	return s.searchTable(block, id)
 }
 
 func (s *spenderStore) searchTable(block *headertree.Node, id bitcoin.OutputID) (_ bitcoin.Spender, err error) {
-	source, isOpen := s.tables.Get(block.Hash())
-	if !isOpen {
-		if source, err = s.directory.openTable(formatSpenderName(block)); err != nil {
-			return bitcoin.Spender{}, err
-		}
-		s.tables.Add(block.Hash(), source)
+	source, err := s.tables.acquireTable(block.Hash(), func() (*table, error) { return s.directory.openTable(formatSpenderName(block)) })
+	if err != nil {
+		return bitcoin.Spender{}, err
 	}
+	defer source.releaseReference()
 	defer guardReads(debug.SetPanicOnFault(true), source, &err)
 	start := newHeightKey(s.directory.newHasher().computeTag((*[32]byte)(&id)), 0)
 	var position iterator
-	if err := position.openTable(source, &start); err != nil {
+	if err := position.openTable(source.table, &start); err != nil {
 		return bitcoin.Spender{}, err
 	}
 	if position.isAtEnd || position.entry.key.getTag() != start.getTag() {

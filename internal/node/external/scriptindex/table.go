@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/pinchain/pinchain/internal/platform/mappedfile"
 )
 
@@ -37,12 +39,22 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // errDamaged marks damage to this package's own files, which it repairs.
 var errDamaged = errors.New("the script index is damaged")
 
-// table is immutable. The garbage collector unmaps its file, so it must be read under guardReads.
+// table is immutable. The garbage collector unmaps its file unless unmapFile has, so it must be read under guardReads.
 type table struct {
 	data []byte
 	// checksumSeed differs between files, so that a misdirected read is detected.
 	checksumSeed uint32
 	isMapped     bool
+	cleanup      runtime.Cleanup
+}
+
+// unmapFile must follow the last read of t.
+func (t *table) unmapFile() {
+	if t.isMapped {
+		t.cleanup.Stop()
+		_ = unix.Munmap(t.data) // It fails only for an address that is not mapped.
+		runtime.KeepAlive(t)    // Stop has no effect on an unreachable table.
+	}
 }
 
 func (t *table) countPages() int { return len(t.data) / pageBytes }
