@@ -117,9 +117,13 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 	}
 	e.bodies = bodyexchange.New(e.mesh, v.observer.GetRawBlock)
 	e.tips = peertips.New(e.mesh, len(e.network.Validators), v.observer.Headers(), v.observer.Tip().Load)
+	var previousClock *networktime.Clock
+	if previous := v.getEpoch(); previous != nil {
+		previousClock = previous.clock
+	}
 	e.clock = networktime.New(networktime.Config{
-		ValidatorSet: e.network.ValidatorSet, Mesh: e.mesh, ReadLocalClock: v.config.readClock, Logger: v.getLogger("clock"),
-	})
+		Network: e.network, Self: e.self, Mesh: e.mesh, ReadLocalClock: v.config.readClock, Logger: v.getLogger("clock"),
+	}, previousClock)
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package networktime
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -29,7 +32,8 @@ const (
 
 // Config holds the dependencies of a Clock.
 type Config struct {
-	ValidatorSet   *quorum.Set
+	Network        *protocol.Network
+	Self           quorum.ValidatorIndex
 	Mesh           *p2p.Mesh
 	ReadLocalClock func() time.Time
 	Logger         *slog.Logger
@@ -46,13 +50,28 @@ type Clock struct {
 	estimator *Estimator
 }
 
-// New registers with config.Mesh, which must not run yet.
-func New(config Config) *Clock {
-	c := &Clock{config: config, startTime: time.Now(), estimator: NewEstimator(config.ValidatorSet)}
+// New registers with config.Mesh, which must not run yet. previous is the clock of the node's previous epoch, or nil.
+func New(config Config, previous *Clock) *Clock {
+	c := &Clock{config: config, startTime: time.Now(), estimator: NewEstimator(config.Network.ValidatorSet, config.Self)}
+	if previous != nil {
+		c.inheritClocks(previous)
+	}
 	c.channel = config.Mesh.OpenChannel(p2p.ChannelConfig{ID: p2p.ChannelClock, MaxMessageBytes: messageBytes, Handle: c.receiveSample})
 	config.Mesh.OnConnect(func(peer quorum.ValidatorIndex) { c.channel.Send(peer, c.encodeSample()) })
 	config.Mesh.OnDisconnect(c.discardSamples)
 	return c
+}
+
+func (c *Clock) inheritClocks(previous *Clock) {
+	previous.mutex.Lock()
+	defer previous.mutex.Unlock()
+	c.startTime = previous.startTime
+	for index, keys := range c.config.Network.Validators {
+		hasIdentity := func(other protocol.Validator) bool { return bytes.Equal(other.IdentityKey, keys.IdentityKey) }
+		if previousIndex := slices.IndexFunc(previous.config.Network.Validators, hasIdentity); previousIndex >= 0 {
+			c.estimator.InheritClock(quorum.ValidatorIndex(index), previous.estimator, quorum.ValidatorIndex(previousIndex))
+		}
+	}
 }
 
 // Now returns the corrected time. It can step in either direction.
@@ -115,5 +134,5 @@ func (c *Clock) receiveSample(peer quorum.ValidatorIndex, message []byte) {
 func (c *Clock) discardSamples(peer quorum.ValidatorIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.estimator.DiscardSamples(peer)
+	c.estimator.DiscardSamples(peer, time.Since(c.startTime))
 }

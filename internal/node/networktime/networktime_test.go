@@ -20,14 +20,14 @@ import (
 
 var trueTime = time.Unix(1_800_000_000, 0)
 
-func newEstimator(validatorCount int) *Estimator {
+func newEstimator(validatorCount, self int) *Estimator {
 	set, _ := quorum.NewSetWithScheme(validatorCount, nil, nil)
-	return NewEstimator(set)
+	return NewEstimator(set, quorum.ValidatorIndex(self))
 }
 
 // getCorrectedOffset returns the error of the corrected clock of self. offsets has the connected validators.
 func getCorrectedOffset(validatorCount int, offsets []time.Duration, self int) time.Duration {
-	estimator := newEstimator(validatorCount)
+	estimator := newEstimator(validatorCount, self)
 	var peers []quorum.ValidatorIndex
 	for index, offset := range offsets {
 		if index != self {
@@ -75,7 +75,7 @@ func TestTwoHalvesAgreeOnTheEarlierClock(t *testing.T) {
 
 func TestDelayedSamplesAreIgnoredAndALocalStepIsCorrected(t *testing.T) {
 	const pause = 25 * time.Second
-	estimator, peers := newEstimator(4), []quorum.ValidatorIndex{1, 2, 3}
+	estimator, peers := newEstimator(4, 0), []quorum.ValidatorIndex{1, 2, 3}
 	for _, peer := range peers {
 		estimator.AddSample(peer, trueTime, 0)
 		for index := range time.Duration(4) {
@@ -88,9 +88,9 @@ func TestDelayedSamplesAreIgnoredAndALocalStepIsCorrected(t *testing.T) {
 
 func newClock(fixture *protocoltest.Fixture, mesh *p2p.Mesh, offset time.Duration) *Clock {
 	return New(Config{
-		ValidatorSet: fixture.Network.ValidatorSet, Mesh: mesh, Logger: slog.New(slog.DiscardHandler),
+		Network: fixture.Network, Mesh: mesh, Logger: slog.New(slog.DiscardHandler),
 		ReadLocalClock: func() time.Time { return time.Now().Add(offset) },
-	})
+	}, nil)
 }
 
 func TestClockFollowsItsPeersAcrossTheirRestarts(t *testing.T) {
@@ -132,7 +132,7 @@ func TestConsecutiveClockErrorsDoNotMoveTheTime(t *testing.T) {
 		drawDuration := func(name string, limit time.Duration) time.Duration {
 			return step * time.Duration(rapid.IntRange(0, int(limit/step)-1).Draw(t, name))
 		}
-		estimator, peers := newEstimator(4), []quorum.ValidatorIndex{1, 2}
+		estimator, peers := newEstimator(4, 0), []quorum.ValidatorIndex{1, 2}
 		clockError := rapid.SampledFrom([]time.Duration{time.Second, 8 * time.Hour}).Draw(t, "clockError")
 		phases := []time.Duration{1: drawDuration("firstPhase", sampleInterval), 2: drawDuration("secondPhase", sampleInterval)}
 		errorStarts := []time.Duration{1: 2 * sampleInterval, 0, 0}
@@ -166,4 +166,57 @@ func TestWaitForGenesisEndsAtTheGenesisTimeOrWithTheFirstBlock(t *testing.T) {
 		require.NoError(t, clock.WaitForGenesis(t.Context(), genesisTime, func() bool { return false }))
 		require.Equal(t, time.Minute, time.Since(startTime))
 	})
+}
+
+// Validator 0 has an accurate clock, as over half of all have. Links come up and go down in any order.
+func TestFastMinorityCannotMoveTheTimeWhileValidatorsConnect(t *testing.T) {
+	propertytest.Check(t, func(t *rapid.T) {
+		validatorCount := rapid.IntRange(3, 20).Draw(t, "validatorCount")
+		estimator, elapsed := newEstimator(validatorCount, 0), time.Duration(0)
+		var peers, connected []quorum.ValidatorIndex
+		for index := 1; index < validatorCount; index++ {
+			peers = append(peers, quorum.ValidatorIndex(index))
+		}
+		step := reconnectionTimeout / time.Duration(validatorCount)
+		requireNoCorrection := func() {
+			elapsed += step
+			require.Zero(t, estimator.GetCorrection(connected, trueTime.Add(elapsed), elapsed))
+		}
+		for range 2 {
+			elapsed += time.Hour
+			for _, peer := range rapid.Permutation(peers).Draw(t, "connectionOrder") {
+				peerTime := trueTime.Add(elapsed)
+				if int(peer) <= (validatorCount-1)/2 {
+					peerTime = peerTime.Add(time.Hour)
+				}
+				estimator.AddSample(peer, peerTime, elapsed)
+				connected = append(connected, peer)
+				requireNoCorrection()
+			}
+			elapsed += time.Hour
+			for connected = rapid.Permutation(peers).Draw(t, "disconnectionOrder"); len(connected) > 0; {
+				estimator.DiscardSamples(connected[0], elapsed)
+				connected = connected[1:]
+				requireNoCorrection()
+			}
+		}
+	})
+}
+
+func TestSlowClockStaysCorrectedAcrossADisconnectionAndAnEpoch(t *testing.T) {
+	fixture := protocoltest.NewFixture(t, 4)
+	previous, remaining := newClock(fixture, p2ptest.NewCluster(t, fixture).Meshes[0], 0), []quorum.ValidatorIndex{1, 2}
+	for _, peer := range []quorum.ValidatorIndex{1, 2, 3} {
+		previous.estimator.AddSample(peer, trueTime, 0)
+	}
+	previous.estimator.DiscardSamples(3, 0)
+	require.Equal(t, time.Hour, previous.estimator.GetCorrection(remaining, trueTime.Add(-time.Hour), 0))
+
+	config := previous.config
+	config.Mesh = p2ptest.NewCluster(t, fixture).Meshes[0]
+	next := New(config, previous)
+	for _, peer := range remaining {
+		next.estimator.AddSample(peer, trueTime, 0)
+	}
+	require.Equal(t, time.Hour, next.estimator.GetCorrection(remaining, trueTime.Add(-time.Hour), 0))
 }
