@@ -33,7 +33,8 @@ type session struct {
 // run returns the reason for which the connection ended.
 func (s *session) run(ctx context.Context) error {
 	s.peer.updateStatus(func(status *Status) { *status = newStatus(s.connection.version) })
-	s.peer.clock.Store(&peerClock{s.connection.version.Timestamp, time.Now()})
+	clock := &peerClock{s.connection.version.Timestamp, time.Now()}
+	s.peer.clock.Store(clock)
 	s.setConnection(s.connection)
 	defer s.setConnection(nil)
 	s.pollHeaders()
@@ -42,6 +43,7 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() error { return s.receiveMessages(ctx) })
 	group.Go(func() error { return s.connection.sendMessages(ctx) })
 	group.Go(func() error { return s.checkServices(ctx) })
+	group.Go(func() error { return clock.waitForClockStep(ctx) })
 	for concurrency.Sleep(ctx, pollInterval) {
 		s.pollHeaders()
 	}

@@ -47,6 +47,8 @@ type record struct {
 // So evidence that the epoch had not ended at some time permits answers for that period, and so does each lease obtained
 // within it. The evidence is a scan to a recent tip, by this process or recorded on a continuous disk, or the operator's word.
 // A node that starts without it, or has neither a lease nor a recent scan for the whole period, waits for it.
+//
+// The external peers' clocks correct the local one for the age of a block. The validators' clocks must not, because they may be those of retired keys.
 type Gate struct {
 	config  GateConfig
 	period  time.Duration
@@ -60,7 +62,7 @@ type Gate struct {
 
 	// isSkipping lasts from an operator's request until the first answer.
 	isSkipping atomic.Bool
-	// evidenceTime is the latest time at which the node's epoch is known not to have ended. It changes under mutex.
+	// evidenceTime is the latest local time at which the node's epoch is known not to have ended. It changes under mutex.
 	evidenceTime watch.Value[time.Time]
 	mutex        sync.Mutex
 }
@@ -104,38 +106,48 @@ func (g *Gate) CheckEpochs() error {
 	if missed := g.missedScanner.Load(); missed != nil {
 		scanned = missed.published.Load()
 	}
-	g.addEvidence(g.findScanTime(scanned))
-	if g.isOpen() {
+	if g.addScanEvidence(scanned); g.isOpen() {
 		return nil
 	}
 	status := g.config.Observer.GetStatus()
 	return errkind.Unavailablef("this node waits until it has searched the external chain for changes of validators up to a tip of the last %s: "+
-		"it is at external block %d of %d, and %d of %d external peers are connected; if that chain has stopped or cannot be reached, "+
+		"it is at external block %d of %d, %d of %d external peers are connected, and its clock reads %s; if that time is right, that chain has stopped or cannot be reached, "+
 		"and you know that epoch %d is the current one, run `%s`",
-		g.period, scanned.Scanned.Height, status.HeaderHeight, status.PeerCount, len(status.PeerChains), g.config.Network.Epochs.Latest().Load().Epoch(), SkipCommand)
+		g.period, scanned.Scanned.Height, status.HeaderHeight, status.PeerCount, len(status.PeerChains), time.Now().Add(status.ClockCorrection).UTC().Format(time.RFC3339),
+		g.config.Network.Epochs.Latest().Load().Epoch(), SkipCommand)
 }
 
-// isOpen also checks the wall clock, because the monotonic one stops while a machine is suspended.
+// measureAge also checks the wall clock, because the monotonic one stops while a machine is suspended.
+func measureAge(localTime, now time.Time) time.Duration {
+	return max(now.Sub(localTime), now.Round(0).Sub(localTime))
+}
+
 func (g *Gate) isOpen() bool {
-	now, evidenceTime := time.Now(), g.evidenceTime.Load()
-	return max(now.Sub(evidenceTime), now.Round(0).Sub(evidenceTime)) < g.period || g.isSkipping.Load()
+	return measureAge(g.evidenceTime.Load(), time.Now()) < g.period || g.isSkipping.Load()
 }
 
-func (g *Gate) addEvidence(evidenceTime time.Time) {
+func (g *Gate) addEvidence(localTime time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if evidenceTime.After(g.evidenceTime.Load()) {
-		g.evidenceTime.Store(evidenceTime)
+	if now := time.Now(); measureAge(localTime, now) < measureAge(g.evidenceTime.Load(), now) {
+		g.evidenceTime.Store(localTime)
 	}
 }
 
-// findScanTime returns the latest time at which p is known to have covered the external chain, or the zero time.
-func (g *Gate) findScanTime(p progress) time.Time {
-	now, block := time.Now(), g.config.Observer.Headers().Get(p.Scanned.Hash)
+// addScanEvidence adds and returns the latest time at which p is known to have covered the external chain. That is a time of
+// the external peers' clocks, or the zero time.
+func (g *Gate) addScanEvidence(p progress) time.Time {
+	block := g.config.Observer.Headers().Get(p.Scanned.Hash)
 	if block == nil || p.hasEndAnchor() {
 		return time.Time{}
 	}
-	return findTipTime(g.config.Network, block, g.config.Observer.Tip().Load(), g.config.Observer.GetStatus().PeerChains, now)
+	localNow, status := time.Now(), g.config.Observer.GetStatus()
+	now := localNow.Round(0).Add(status.ClockCorrection)
+	scanTime := findTipTime(g.config.Network, block, g.config.Observer.Tip().Load(), status.PeerChains, now)
+	if age := now.Sub(scanTime); age < g.period {
+		g.addEvidence(localNow.Add(-age))
+	}
+	return scanTime
 }
 
 // Run scans until ctx ends or a local failure occurs.
@@ -203,8 +215,7 @@ func (g *Gate) advanceState(tip *headertree.Node) error {
 		return err
 	}
 	next, now := g.saved, time.Now()
-	scanTime := g.findScanTime(g.scanner.published.Load())
-	g.addEvidence(scanTime)
+	scanTime := g.addScanEvidence(g.scanner.published.Load())
 	if scanTime.Sub(time.UnixMilli(int64(next.TipUnixMilliseconds))) >= g.config.Network.External.Network.BlockInterval()/2 {
 		next.TipUnixMilliseconds = uint64(scanTime.UnixMilli())
 	}

@@ -195,3 +195,18 @@ func TestChainThatIsMinedOnDemandNeedsTheTipOfEveryPeer(t *testing.T) {
 		require.NoError(t, h.scanAndCheck())
 	}
 }
+
+func TestAgeOfTheTipFollowsTheClocksOfTheExternalPeers(t *testing.T) {
+	const clockError = 2 * time.Hour
+	runWithClock(t, func(t *testing.T, h *harness) {
+		time.Sleep(clockError) // The local clock is fast.
+		require.ErrorContains(t, h.syncAndCheck(), SkipCommand)
+		h.clockCorrection = -clockError
+		require.NoError(t, h.syncAndCheck())
+	})
+	runWithClock(t, func(t *testing.T, h *harness) {
+		h.config.IsDiskContinuous, h.clockCorrection = false, clockError // The local clock is slow, and the tip is old.
+		h.restartNode()
+		require.ErrorContains(t, h.syncAndCheck(), SkipCommand)
+	})
+}

@@ -33,6 +33,7 @@ type harness struct {
 	// firstBodyHeight is the first external block that the node holds.
 	firstBodyHeight bitcoin.Height
 	hasLease        bool
+	clockCorrection time.Duration
 	config          GateConfig
 	gate            *Gate
 }
@@ -67,7 +68,7 @@ func (h *harness) Headers() *headertree.Tree           { return h.chain.Headers 
 func (h *harness) Tip() *watch.Value[*headertree.Node] { return &h.tip }
 
 func (h *harness) GetStatus() observer.Status {
-	return observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: h.tip.Load().Ref(), PeerChains: h.peers}
+	return observer.Status{HeaderHeight: h.chain.Tip.Ref.Height, Tip: h.tip.Load().Ref(), PeerChains: h.peers, ClockCorrection: h.clockCorrection}
 }
 
 func (h *harness) FilterBlock(hash chainhash.Hash, _ func([]byte) bool) (*wire.MsgBlock, error) {

@@ -91,6 +91,8 @@ type Status struct {
 	ScriptIndexHeight bitcoin.Height
 	// PeerChains has one element for each configured external peer.
 	PeerChains []PeerChain
+	// ClockCorrection is peers.Set.GetClockCorrection.
+	ClockCorrection time.Duration
 	// TipAge is the time since Tip last changed, or since Open.
 	TipAge time.Duration
 	// PeerCount is the number of connected external peers.
@@ -241,6 +243,7 @@ func (o *Observer) GetStatus() Status {
 	return Status{
 		HeaderHeight: o.headers.getHeight(), Tip: tip.Ref(), PeerChains: o.listPeerChains(), TipAge: time.Since(o.tipChangeTime.Load()),
 		PeerCount: o.peers.CountConnected(), PeerProblems: o.listPeerProblems(), ScriptIndexHeight: o.scripts.GetHeight(),
+		ClockCorrection: o.peers.GetClockCorrection(),
 	}
 }
 
