@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,7 +55,22 @@ func TestStateHistoryIsCountedInTheConfiguredBlocks(t *testing.T) {
 	} {
 		config, err := loadConfigText(t, "consensus.block_interval = '100ms'\n"+lines)
 		require.NoError(t, err)
-		require.Equal(t, expected, config.countHistoryBlocks(config.Consensus.BlockInterval.Duration), lines)
+		require.Equal(t, expected, config.countHistoryBlocks(protocoltest.NewFixture(t, 4).Network.Epochs, 0), lines)
+	}
+}
+
+func TestStateHistoryCoversItsDurationAcrossChangesOfTheBlockInterval(t *testing.T) {
+	config, err := loadConfigText(t, `state.history = "10m"`)
+	require.NoError(t, err)
+	fixture := protocoltest.NewFixture(t, 4, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = protocol.CurrentRulesVersion })
+	for index, interval := range []time.Duration{time.Second, 40 * time.Millisecond, time.Second} {
+		fixture = fixture.EndEpoch(t, protocol.Height(index+1)*100_000, protocoltest.DeriveKeys(0, 4), func(change *protocol.NetworkChange) {
+			change.Limits.BlockIntervalMilliseconds = uint64(interval.Milliseconds())
+		})
+		require.NoError(t, fixture.Network.Epochs.Append(fixture.Network.PreviousEnd, nil))
+	}
+	for height, expected := range map[protocol.Height]uint64{200_000: 600, 200_001: 15_000, 300_000: 15_000, 300_100: 100 + 500*25, 301_000: 600} {
+		require.Equal(t, expected, config.countHistoryBlocks(fixture.Network.Epochs, height), "height %d", height)
 	}
 }
 

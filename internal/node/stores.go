@@ -59,6 +59,7 @@ func (c Config) BuildObserverConfig(network *protocol.Network, logger *slog.Logg
 func (c Config) BuildExecutionConfig(network *protocol.Network, views execution.Views, logger *slog.Logger) execution.Config {
 	return execution.Config{
 		Network: network, Directory: c.getChainDirectory(), CacheBytes: int64(c.Cache.StateMiB) << 20,
-		Transactions: execution.NewTransactionCache(network), Views: views, Logger: logger, StateHistoryBlocks: c.countHistoryBlocks(c.GetBlockInterval(network.Epochs.Latest().Load())),
+		Transactions: execution.NewTransactionCache(network), Views: views, Logger: logger,
+		CountHistoryBlocks: func(height protocol.Height) uint64 { return c.countHistoryBlocks(network.Epochs, height) },
 	}
 }

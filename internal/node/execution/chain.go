@@ -64,8 +64,8 @@ type Config struct {
 	Transactions *TransactionCache
 	Views        Views
 	Logger       *slog.Logger
-	// StateHistoryBlocks is the number of heights that GetState serves, if it exceeds RecentStateCount.
-	StateHistoryBlocks uint64
+	// CountHistoryBlocks is state.Config.CountHistoryBlocks.
+	CountHistoryBlocks func(protocol.Height) uint64
 	// TraceQuery, if set, receives each precompile call that a block's query digest covers, in call
 	// order. It must not retain the slices of call. It implies one thread. Do not combine it with Speculate.
 	TraceQuery func(transactionHash common.Hash, call precompile.Call)
@@ -97,7 +97,7 @@ func (c Config) buildStateConfig(importedHeight protocol.Height) state.Config {
 		CacheBytes:  c.CacheBytes - c.CacheBytes/blockCacheDivisor,
 		Logger:      c.Logger,
 
-		HistoryBlocks: c.StateHistoryBlocks,
+		CountHistoryBlocks: c.CountHistoryBlocks,
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// ErrStatePruned reports a state that is too far below the head; see Config.StateHistoryBlocks.
+// ErrStatePruned reports a state that is too far below the head; see Config.CountHistoryBlocks.
 var ErrStatePruned = state.ErrPruned
 
 // State is the state after one block. It is safe for concurrent use and needs no release. Once the

@@ -100,8 +100,11 @@ func NewMonitor(config Config) *Monitor {
 	return m
 }
 
-// SetBlockInterval takes the interval of a new epoch.
-func (m *Monitor) SetBlockInterval(interval time.Duration) { m.blockInterval.Store(int64(interval)) }
+// SetBlockInterval takes the interval of a new epoch, and discards the measurement of the previous one.
+func (m *Monitor) SetBlockInterval(interval time.Duration) {
+	m.blockInterval.Store(int64(interval))
+	m.measuredInterval.Store(0)
+}
 
 // CountBlocks returns the number of block intervals in duration, rounded up.
 func (m *Monitor) CountBlocks(duration time.Duration) protocol.Height {

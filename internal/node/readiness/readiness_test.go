@@ -141,3 +141,13 @@ func TestNodeWithASteadyLagGetsALeaseIfItWouldKeepOne(t *testing.T) {
 		}
 	}
 }
+
+func TestMeasuredIntervalEndsWithItsEpoch(t *testing.T) {
+	n := newTestNode(t, 3*time.Second, 0)
+	n.RecordBlockInterval(3 * time.Second)
+	n.SetBlockInterval(100 * time.Millisecond)
+	n.reachNetworkAt(1)
+	n.requireState(pinapi.StateCurrent)
+	n.advanceClock(MinLeaseDuration)
+	require.ErrorIs(t, n.CheckCurrent(), errkind.ErrUnavailable)
+}

@@ -60,7 +60,8 @@ type Database struct {
 	preloadFailure watch.Value[error]
 	isClosing      atomic.Bool
 
-	historyBlocks       uint64
+	countHistoryBlocks  func(protocol.Height) uint64
+	hasHistoryIndex     atomic.Bool
 	oldestIndexedHeight atomic.Uint64
 	// historyReaders is read-locked during a read of the history index, which holds no diskVersion open.
 	historyReaders sync.RWMutex
@@ -94,12 +95,12 @@ func Open(config Config, maxHeight protocol.Height) (*Database, error) {
 		return nil, err
 	}
 	database := &Database{
-		disk:            disk,
-		words:           words,
-		historyBlocks:   config.HistoryBlocks,
-		codes:           lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
-		writeQueue:      make(chan *Snapshot, MaxUnwrittenLayers-1),
-		referenceCounts: make(map[*diskVersion]int),
+		disk:               disk,
+		words:              words,
+		countHistoryBlocks: config.CountHistoryBlocks,
+		codes:              lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
+		writeQueue:         make(chan *Snapshot, MaxUnwrittenLayers-1),
+		referenceCounts:    make(map[*diskVersion]int),
 	}
 	if err := database.loadStates(maxHeight); err != nil {
 		return nil, errors.Join(fmt.Errorf("load the state in %s: %w", config.Directory, err), database.Close())

@@ -31,9 +31,10 @@ type Config struct {
 	GenesisHash common.Hash
 	// CacheBytes is the total size of the caches. Zero selects their minimum sizes.
 	CacheBytes int64
-	// HistoryBlocks is the number of states that stay readable, if it exceeds RecentStateCount.
-	HistoryBlocks uint64
-	Logger        *slog.Logger
+	// CountHistoryBlocks, unless nil, returns the number of states that stay readable while the given height is the latest.
+	// RecentStateCount states always do.
+	CountHistoryBlocks func(protocol.Height) uint64
+	Logger             *slog.Logger
 }
 
 func (c Config) buildOptions() *pebble.Options {

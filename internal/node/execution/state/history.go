@@ -18,7 +18,7 @@ import (
 // Invariant: the index has every change of the blocks above Database.oldestIndexedHeight, and is written
 // atomically with them.
 
-// maxExpiredBlocks bounds the blocks that one write removes from the index, after Config.HistoryBlocks was lowered.
+// maxExpiredBlocks bounds the blocks that one write removes from the index, after the result of Config.CountHistoryBlocks has fallen.
 const maxExpiredBlocks = 4
 
 func encodeChangeKey(wordKey []byte, height protocol.Height) []byte {
@@ -30,17 +30,23 @@ func encodeChangedWordsKey(height protocol.Height) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixChangedWords}, uint64(height))
 }
 
-func (d *Database) hasHistoryIndex() bool { return d.historyBlocks > RecentStateCount }
+func (d *Database) countRetainedStates(height protocol.Height) uint64 {
+	if d.countHistoryBlocks == nil {
+		return 0
+	}
+	return d.countHistoryBlocks(height)
+}
 
 // openHistory deletes an index that is no longer configured, because it would miss the next blocks.
 func (d *Database) openHistory(headHeight protocol.Height) error {
+	d.hasHistoryIndex.Store(d.countRetainedStates(headHeight) > RecentStateCount)
 	first, err := seekRecord(d.disk, []byte{prefixChangedWords}, []byte{prefixChangedWords + 1})
 	switch {
 	case err != nil:
 		return err
 	case first.Key == nil:
 		d.oldestIndexedHeight.Store(uint64(headHeight))
-	case d.hasHistoryIndex():
+	case d.hasHistoryIndex.Load():
 		d.oldestIndexedHeight.Store(binary.BigEndian.Uint64(first.Key[1:]) - 1)
 	default:
 		return d.disk.DeleteRange([]byte{prefixChange}, []byte{prefixChangedWords + 1}, pebble.NoSync)
@@ -49,16 +55,22 @@ func (d *Database) openHistory(headHeight protocol.Height) error {
 }
 
 // updateHistory returns the records that add the block at height to the index, and remove expired blocks.
+// It starts the index at the first block that needs one. Only openHistory ends it.
 func (d *Database) updateHistory(height protocol.Height, previousWords []Record) ([]Record, error) {
-	if !d.hasHistoryIndex() {
-		return nil, nil
+	stateCount := d.countRetainedStates(height)
+	if !d.hasHistoryIndex.Load() {
+		if stateCount <= RecentStateCount {
+			return nil, nil
+		}
+		d.oldestIndexedHeight.Store(uint64(height - 1))
+		d.hasHistoryIndex.Store(true)
 	}
 	records, wordKeys := make([]Record, len(previousWords), 2*len(previousWords)+2), make([][]byte, len(previousWords))
 	for index, word := range previousWords {
 		records[index], wordKeys[index] = Record{Key: encodeChangeKey(word.Key, height), Value: slices.Concat([]byte{0}, word.Value)}, word.Key
 	}
 	records = append(records, Record{Key: encodeChangedWordsKey(height), Value: protocol.MustEncodeRLP(wordKeys)})
-	for count := 0; count < maxExpiredBlocks && uint64(height)-d.oldestIndexedHeight.Load() >= d.historyBlocks; count++ {
+	for count := 0; count < maxExpiredBlocks && uint64(height)-d.oldestIndexedHeight.Load() >= max(stateCount, RecentStateCount); count++ {
 		// Readers learn of the expiry before the records are deleted.
 		deletions, err := d.listHistoryDeletions(protocol.Height(d.oldestIndexedHeight.Add(1)))
 		if err != nil {
@@ -84,7 +96,7 @@ func (d *Database) listHistoryDeletions(height protocol.Height) ([]Record, error
 func (d *Database) GetOldestHeight() protocol.Height {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.hasHistoryIndex() {
+	if d.hasHistoryIndex.Load() {
 		return min(d.recent[0].Height(), protocol.Height(d.oldestIndexedHeight.Load()))
 	}
 	return d.recent[0].Height()
@@ -101,7 +113,7 @@ func (d *Database) getIndexedSnapshot(height protocol.Height) (*Snapshot, error)
 }
 
 func (d *Database) checkIndexed(height protocol.Height) error {
-	if !d.hasHistoryIndex() || uint64(height) < d.oldestIndexedHeight.Load() || d.isClosing.Load() {
+	if !d.hasHistoryIndex.Load() || uint64(height) < d.oldestIndexedHeight.Load() || d.isClosing.Load() {
 		return newPrunedError(height)
 	}
 	return nil

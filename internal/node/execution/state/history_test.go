@@ -24,16 +24,39 @@ func compareHeight(database *Database, models []model, height protocol.Height) e
 	return models[height].compareSnapshot(snapshot)
 }
 
+func newConstantCount(count uint64) func(protocol.Height) uint64 {
+	return func(protocol.Height) uint64 { return count }
+}
+
+func TestHistoryIndexStartsAtTheFirstBlockThatNeedsIt(t *testing.T) {
+	t.Parallel()
+	const firstHeight = 20
+	config, models := newConfig(vfs.NewMem()), []model{newModel(modelSlotCount)}
+	config.CountHistoryBlocks = func(height protocol.Height) uint64 {
+		if height < firstHeight {
+			return RecentStateCount
+		}
+		return math.MaxUint64
+	}
+	database := models[0].openDatabase(t, config)
+	defer func() { require.NoError(t, database.Close()) }()
+	models = extendChain(t, database, models, RecentStateCount+2*firstHeight)
+	require.ErrorIs(t, compareHeight(database, models, firstHeight-2), ErrPruned)
+	for height := protocol.Height(firstHeight - 1); height < 2*firstHeight; height++ {
+		require.NoError(t, compareHeight(database, models, height))
+	}
+}
+
 func TestHistoryMatchesModelAcrossRewindsAndChangesOfItsSpan(t *testing.T) {
 	t.Parallel()
 	const span, rewoundHeight = RecentStateCount + 30, RecentStateCount + 80
 	config, models := newConfig(vfs.NewMem()), []model{newModel(modelSlotCount)}
-	config.HistoryBlocks, config.CacheBytes = math.MaxUint64, 1<<20
+	config.CountHistoryBlocks, config.CacheBytes = newConstantCount(math.MaxUint64), 1<<20
 	database := models[0].openDatabase(t, config)
 	defer func() { require.NoError(t, database.Close()) }()
 	reopenDatabase := func(historyBlocks uint64) {
 		require.NoError(t, database.Close())
-		config.HistoryBlocks = historyBlocks
+		config.CountHistoryBlocks = newConstantCount(historyBlocks)
 		var err error
 		database, err = Open(config, protocol.Height(len(models)-1))
 		require.NoError(t, err)
@@ -85,7 +108,7 @@ func BenchmarkHistory(b *testing.B) {
 	for _, historyBlocks := range []uint64{0, RecentStateCount + 100, math.MaxUint64} {
 		b.Run(fmt.Sprint(historyBlocks), func(b *testing.B) {
 			config, random := newConfig(vfs.Default), rand.New(rand.NewPCG(1, 1))
-			config.Directory, config.CacheBytes, config.HistoryBlocks = b.TempDir(), 512<<20, historyBlocks
+			config.Directory, config.CacheBytes, config.CountHistoryBlocks = b.TempDir(), 512<<20, newConstantCount(historyBlocks)
 			database := newModel(slotCount).openDatabase(b, config)
 			defer database.Close()
 			for b.Loop() {
