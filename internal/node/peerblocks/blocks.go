@@ -125,10 +125,11 @@ func (b Blocks) AdvanceNonce(sender common.Address, nonce uint64) (_ uint64, isK
 }
 
 // FindLastNonceChange returns the last height at which the nonce of sender may change, given that before b, or 0 if there is none.
-func (b Blocks) FindLastNonceChange(sender common.Address, nonce uint64) (height protocol.Height) {
+// Any transaction can raise the nonce of an account with code, by a call that creates a contract.
+func (b Blocks) FindLastNonceChange(sender common.Address, nonce uint64, hasCode bool) (height protocol.Height) {
 	for index, block := range b {
 		nextNonce, isKnown := b[index:index+1].AdvanceNonce(sender, nonce)
-		if !isKnown {
+		if !isKnown || hasCode {
 			return b.GetLast().Height()
 		}
 		if nextNonce != nonce {

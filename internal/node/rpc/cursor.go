@@ -82,28 +82,32 @@ func (c *cursor) skipExistingBlocks(chain snapshot) error {
 	return err
 }
 
-// readChanges returns the changes of whole blocks, and stops early once they reach maxBytes or
-// maxCursorReadTime. It stops within a block only at twice maxBytes. After an error c has not advanced.
+// readChanges returns the changes of as many whole blocks as fit in a JSON array of maxBytes and in maxCursorReadTime. It splits a block
+// only if that alone does not fit, and exceeds maxBytes only for a single change. After an error c has not advanced.
 func (c *cursor) readChanges(ctx context.Context, chain snapshot, maxBytes int) ([]json.RawMessage, error) {
 	lastHeight, err := c.resolveLastHeight(chain)
 	if err != nil {
 		return nil, err
 	}
-	encodings, byteCount, height, index := []json.RawMessage{}, 0, c.nextHeight, c.nextIndex
-	for startTime := time.Now(); height <= lastHeight && byteCount < maxBytes && time.Since(startTime) < maxCursorReadTime; {
+	encodings, byteCount, height, index := []json.RawMessage{}, len("["), c.nextHeight, c.nextIndex
+	for startTime := time.Now(); height <= lastHeight && time.Since(startTime) < maxCursorReadTime; height, index = height+1, 0 {
 		changes, err := c.listChanges(chain, height)
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		for ; index < len(changes) && byteCount < 2*maxBytes; index++ {
+		for earlierCount := len(encodings); index < len(changes); index++ {
 			encoding, err := encodeValue(changes[index])
-			encodings, byteCount = append(encodings, encoding), byteCount+len(encoding)
-			if err := cmp.Or(err, ctx.Err(), reserveResult(ctx, byteCount+len(encodings)+len("[]"))); err != nil {
+			if byteCount += len(encoding) + len(","); err == nil && byteCount > maxBytes && len(encodings) > 0 {
+				if earlierCount > 0 {
+					encodings, index = encodings[:earlierCount], 0
+				}
+				c.nextHeight, c.nextIndex = height, index
+				return encodings, nil
+			}
+			if err := cmp.Or(err, ctx.Err(), reserveResult(ctx, byteCount)); err != nil {
 				return nil, err
 			}
-		}
-		if index == len(changes) {
-			height, index = height+1, 0
+			encodings = append(encodings, encoding)
 		}
 	}
 	c.nextHeight, c.nextIndex = height, index

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/readiness"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -47,6 +48,9 @@ func (s *Server) serveFetched(ctx context.Context, needsLatest bool, read fetche
 	result, err := s.serveChain(readiness.AcceptFetchedBlocks(ctx), needsLatest, func(ctx context.Context, chain snapshot) (any, error) {
 		fetched := s.config.PeerBlocks.Load()
 		chain.latest = s.config.Checkpoints.Certified().Load().Height // It covers the blocks that the cache has dropped.
+		if last := fetched.GetLast(); last != nil {
+			jsonrpc.RevealHeight(ctx, uint64(last.Height()))
+		}
 		result, err := read(ctx, chain, fetched.SelectAbove(chain.latest))
 		if needsExecution = errors.Is(err, errNeedsExecution); needsExecution {
 			return nil, errNullResult
@@ -89,9 +93,10 @@ func (s *Server) waitForSender(ctx context.Context, sender common.Address) error
 	var height protocol.Height
 	_, err := s.serveFetched(ctx, false, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
 		return bindState(pinapi.AtHeight(uint64(chain.latest)), func(_ context.Context, state *execution.State) (any, error) {
-			nonce, err := state.GetNonce(sender)
-			height = fetched.FindLastNonceChange(sender, nonce)
-			return nil, err
+			nonce, nonceErr := state.GetNonce(sender)
+			code, codeErr := state.GetCode(sender)
+			height = fetched.FindLastNonceChange(sender, nonce, len(code) > 0)
+			return nil, cmp.Or(nonceErr, codeErr)
 		})(ctx, chain)
 	})
 	if err == nil {
@@ -190,6 +195,7 @@ func (s *Server) waitForFetched(ctx context.Context, accepted *acceptedSend) (_ 
 // waitForBlock returns the fetched block at height, or else nil once the node has certified that height.
 func (s *Server) waitForBlock(ctx context.Context, height protocol.Height) (*peerblocks.Block, error) {
 	if fetched := s.config.PeerBlocks.Load().FindBlock(height); fetched != nil {
+		jsonrpc.RevealHeight(ctx, uint64(height))
 		return fetched, nil
 	}
 	return nil, s.certifiedWaiters.waitForHeight(ctx, height)

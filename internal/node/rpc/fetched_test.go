@@ -10,7 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
+	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -182,14 +185,8 @@ func TestSlowNodeExecutesTheFetchedBlocksOnWhichAWalletCallDependsBeforeItAnswer
 			node := startSlowNode(t)
 			call := prepareCall(node.peer)
 			node.followPeer()
-			var hasReturned atomic.Bool
-			waitForResult := startCall(func() (any, error) {
-				defer hasReturned.Store(true)
-				return node.callMethod(call[0].(string), call[1:]...)
-			})
-			require.Eventually(t, func() bool { return hasReturned.Load() || node.hasHeightWaiter() }, testTimeout, pollInterval)
-			node.executePeerBlocks()
-			require.Equal(t, mustSucceed(node.peer.callMethod(call[0].(string), call[1:]...))(t), mustSucceed(waitForResult())(t))
+			result := node.callBesideExecution(func() (any, error) { return node.callMethod(call[0].(string), call[1:]...) })
+			require.Equal(t, mustSucceed(node.peer.callMethod(call[0].(string), call[1:]...))(t), result)
 		})
 	}
 }
@@ -225,4 +222,53 @@ func TestSlowNodeAcceptsSendsAndReturnsTheirReceiptsBeforeItExecutes(t *testing.
 		receipt := mustSucceed(waitForReceipt())(t)
 		require.Equal(t, []any{block.Hash(), uint(index)}, []any{receipt.BlockHash, receipt.TransactionIndex})
 	}
+}
+
+func TestSlowNodeEstimatesForASenderWithCodeOnlyAfterAllFetchedBlocks(t *testing.T) {
+	node := startSlowNode(t)
+	peer, authority, sponsor := node.peer, node.peer.Accounts[0], node.peer.Accounts[1]
+	creatorCode := program.New().Push(0).Push(0).Push(0).Op(vm.CREATE).Bytes()
+	creator := peer.commitBlock(peer.signCall(1, nil, program.New().ReturnViaCodeCopy(creatorCode).Bytes())).Receipts[0].ContractAddress
+	authorization := mustSucceed(types.SignSetCode(authority.Key, types.SetCodeAuthorization{Address: creator, Nonce: authority.Nonce}))(t)
+	delegation := mustSucceed(peer.fillTransaction(jsonObject{"from": peer.Accounts[2].Address, "to": sponsor.Address, "authorizationList": []any{authorization}}))(t)
+	peer.commitBlock(mustSucceed(types.SignTx(delegation, peer.client.Verifier().Signer(), peer.Accounts[2].Key))(t))
+	node.executePeerBlocks()
+
+	peer.commitBlock(peer.signCall(1, &authority.Address, nil))
+	authority.Nonce += 2 // The authorization and the CREATE have each used one.
+	call := jsonObject{"from": authority.Address, "to": peer.deployRegister(), "data": hexutil.Bytes(encodeSet(1))}
+	node.followPeer()
+	estimate := node.callBesideExecution(func() (any, error) { return node.callMethod("eth_estimateGas", call) })
+	require.Equal(t, mustSucceed(peer.callMethod("eth_estimateGas", call))(t), estimate)
+}
+
+func TestBatchAtASlowNodeReadsNoStateFromBeforeABlockThatItHasShown(t *testing.T) {
+	node := startSlowNode(t)
+	transfer, sender := node.peer.signTransfer(0), node.Accounts[0].Address
+	node.peer.commitBlock(transfer)
+	node.followPeer()
+	// The node has a lease, and had executed every block that was final when the batch arrived.
+	node.currentError.Store(nil)
+	node.waitForConfirmation.Store(nil)
+	var receipt, balance any
+	node.callBesideExecution(func() (any, error) {
+		return nil, node.client.Client.Client().BatchCall([]ethrpc.BatchElem{
+			{Method: "eth_getTransactionReceipt", Args: []any{transfer.Hash()}, Result: &receipt},
+			{Method: "eth_getBalance", Args: []any{sender}, Result: &balance},
+		})
+	})
+	require.NotNil(t, receipt)
+	require.Equal(t, mustSucceed(node.peer.callMethod("eth_getBalance", sender))(t), balance)
+}
+
+// callBesideExecution executes the peer's blocks once call has returned or waits for them, and returns its result.
+func (n *slowNode) callBesideExecution(call func() (any, error)) any {
+	var hasReturned atomic.Bool
+	waitForResult := startCall(func() (any, error) {
+		defer hasReturned.Store(true)
+		return call()
+	})
+	require.Eventually(n.t, func() bool { return hasReturned.Load() || n.hasHeightWaiter() }, testTimeout, pollInterval)
+	n.executePeerBlocks()
+	return mustSucceed(waitForResult())(n.t)
 }

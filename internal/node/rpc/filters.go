@@ -60,7 +60,7 @@ func (api ethAPI) GetFilterChanges(ctx context.Context, id ethrpc.ID) (json.RawM
 	}
 	defer filter.cursorLock.Release(1)
 	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
-		return filter.cursor.readChanges(ctx, chain, maxFilterChangesBytes)
+		return filter.cursor.readChanges(ctx, chain, maxFilterChangesBytes-jsonrpc.CountReplyBytes(ctx))
 	})
 }
 

@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
 
@@ -74,10 +77,10 @@ func TestCursorResumesAfterItsByteLimitAndAfterAnError(t *testing.T) {
 		return []any{height, height}, nil
 	}}
 	chain := snapshot{latest: 3}
-	requireEqualJSON(t, json.RawMessage("[1,1]"), mustSucceed(position.readChanges(t.Context(), chain, 1))(t))
+	requireEqualJSON(t, json.RawMessage("[1,1]"), mustSucceed(position.readChanges(t.Context(), chain, len("[1,1,2]")))(t))
 	require.ErrorIs(t, getError(position.readChanges(t.Context(), chain, 100)), readErr)
 	position.listChanges = func(_ snapshot, height protocol.Height) ([]any, error) { return []any{height, 8, 9}, nil }
-	requireEqualJSON(t, json.RawMessage("[2,8]"), mustSucceed(position.readChanges(t.Context(), chain, 1))(t))
+	requireEqualJSON(t, json.RawMessage("[2,8]"), mustSucceed(position.readChanges(t.Context(), chain, len("[2,8]")))(t))
 	requireEqualJSON(t, json.RawMessage("[9,3,8,9]"), mustSucceed(position.readChanges(t.Context(), chain, 100))(t))
 }
 
@@ -107,4 +110,29 @@ func TestLogFilterResolvesTheHashesOfItsRange(t *testing.T) {
 		requireCode(t, pinapi.CodeInvalidParams, "is above toBlock", getError(node.callMethod("eth_newFilter", jsonObject{"fromBlock": second.Hash(), "toBlock": toBlock})))
 	}
 	mustSucceed(node.callMethod("eth_newFilter", jsonObject{"fromBlock": first.Hash(), "toBlock": second.Hash()}))(t)
+}
+
+func TestPollsOfABatchStayBelowTheReplyLimitsOfClientsAndLoseNoLog(t *testing.T) {
+	const portalReplyBytes, blockCount, logCount = 4 << 20, 30, 3
+	node := startNode(t)
+	ids := []any{mustSucceed(node.callMethod("eth_newFilter", jsonObject{}))(t), mustSucceed(node.callMethod("eth_newFilter", jsonObject{}))(t)}
+	code := program.New()
+	for range logCount {
+		code.Push(30_000).Push(0).Op(vm.LOG0)
+	}
+	for range blockCount {
+		require.Len(t, node.commitBlock(node.signCall(0, nil, code.Bytes())).Receipts[0].Logs, logCount)
+	}
+	for receivedCount := 0; receivedCount < len(ids)*blockCount*logCount; {
+		var first, second []json.RawMessage
+		require.NoError(t, node.client.Client.Client().BatchCall([]ethrpc.BatchElem{
+			{Method: "eth_getFilterChanges", Args: ids[:1], Result: &first}, {Method: "eth_getFilterChanges", Args: ids[1:], Result: &second},
+		}))
+		logs := slices.Concat(first, second)
+		require.NotEmpty(t, logs)
+		require.Less(t, len(mustSucceed(json.Marshal(logs))(t)), portalReplyBytes)
+		receivedCount += len(logs)
+	}
+	require.Empty(t, node.pollFilter(ids[0]))
+	require.Empty(t, node.pollFilter(ids[1]))
 }

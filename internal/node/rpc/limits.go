@@ -49,9 +49,10 @@ const (
 	maxFilterValues = 1000
 	// maxFilterTopics is the number of topics of LOG4.
 	maxFilterTopics = 4
-	// A read of a cursor ends with the block that reaches one of these. The next read continues.
-	maxNotificationBytes  = 256 << 10
-	maxFilterChangesBytes = 16 << 20
+	// A read of a cursor stays within these, and the next read continues. A client that discards a reply loses its changes,
+	// so the polls of one batch together stay below the smallest limit of a reply: the portal's 4 MiB. That of viem is 10 MiB.
+	maxNotificationBytes  = 512 << 10
+	maxFilterChangesBytes = 3_500_000
 	maxCursorReadTime     = readTimeout / 2
 
 	maxFeeHistoryBlocks      = 1024

@@ -13,6 +13,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // handler returns the result of a method.
@@ -91,8 +92,17 @@ func (s *Server) getArrivalTime(ctx context.Context) time.Time {
 	return s.config.Now().Add(-elapsed)
 }
 
-// confirmLatest returns nil once the node shows every block that was final when the request of ctx arrived.
+// confirmLatest returns nil once the node shows every block that was final when the request of ctx arrived, and every block
+// that an earlier call of its batch has shown.
 func (s *Server) confirmLatest(ctx context.Context) error {
+	err := s.confirmArrival(ctx)
+	if height := protocol.Height(jsonrpc.GetRevealedHeight(ctx)); err == nil && height > 0 && !readiness.AcceptsFetchedBlocks(ctx) {
+		return s.waitForState(ctx, height)
+	}
+	return err
+}
+
+func (s *Server) confirmArrival(ctx context.Context) error {
 	arrivalTime := s.getArrivalTime(ctx)
 	// With a canceled context the call does not block. It still includes arrivalTime in the next round.
 	canceledCtx, cancel := context.WithCancel(ctx)
@@ -105,11 +115,13 @@ func (s *Server) confirmLatest(ctx context.Context) error {
 	if readiness.AcceptsFetchedBlocks(ctx) {
 		waiters = s.fetchedWaiters
 	}
-	if err := waiters.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer waiters.Release(1)
-	return s.waitForConfirmation(ctx, arrivalTime, confirmationTimeout-time.Since(startTime))
+	return jsonrpc.RunNetworkWait(ctx, func() error {
+		if err := waiters.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer waiters.Release(1)
+		return s.waitForConfirmation(ctx, arrivalTime, confirmationTimeout-time.Since(startTime))
+	})
 }
 
 // waitForConfirmation checks the confirmation once even if timeout is not positive.

@@ -3,6 +3,7 @@ package fairshare
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -35,11 +36,31 @@ func (h *holder) addToMember(member *holder, amount int64) {
 	h.members.updateMember(member, -member.amount, member.amount > 0)
 }
 
+// findIdleLease returns the lease of the address h that has been idle longest, if that is at least timeout. It restarts the idle time
+// of the leases that it finds in use, so it examines each once in timeout.
+func (h *holder) findIdleLease(timeout time.Duration) *Lease {
+	now := time.Now()
+	for range h.leases.Len() {
+		oldest := h.leases.Front().Value.(*Lease)
+		if now.Sub(oldest.idleSince) < timeout {
+			break
+		}
+		if oldest.useCount.Load() == 0 {
+			return oldest
+		}
+		oldest.idleSince = now
+		h.leases.MoveToBack(oldest.idleEntry)
+	}
+	return nil
+}
+
 // Lease is a part of a Quota. It is safe for concurrent use.
 type Lease struct {
 	quota    *Quota
 	client   *Client
 	onRevoke func()
+	// useCount counts the calls of BeginUse without an EndUse.
+	useCount atomic.Int32
 
 	// The mutex of the quota guards these. The holders are nil until the lease first grows.
 	address, connection *holder
@@ -103,8 +124,8 @@ func (l *Lease) selectVictim(increase int64) *Lease {
 	if largest := l.quota.total.members[0]; largest.amount > address.amount+increase {
 		address, requestedAmount = largest, 0
 	}
-	if oldest := address.leases.Front(); oldest != nil && time.Since(oldest.Value.(*Lease).idleSince) >= l.quota.idleTimeout {
-		return oldest.Value.(*Lease)
+	if idle := address.findIdleLease(l.quota.idleTimeout); idle != nil {
+		return idle
 	}
 	if len(address.members) > 0 && address.members[0].amount > requestedAmount {
 		return address.members[0].leases.Back().Value.(*Lease)
@@ -138,6 +159,12 @@ func (l *Lease) SetIdle(isIdle bool) {
 		l.idleSince, l.idleEntry = time.Now(), l.address.leases.PushBack(l)
 	}
 }
+
+// BeginUse keeps l from being revoked as idle until the matching EndUse.
+func (l *Lease) BeginUse() { l.useCount.Add(1) }
+
+// EndUse ends one BeginUse.
+func (l *Lease) EndUse() { l.useCount.Add(-1) }
 
 func (l *Lease) clearIdle() {
 	if l.idleEntry != nil {

@@ -91,7 +91,7 @@ func TestBatchEndsWithItsConnection(t *testing.T) {
 		defer cancel()
 		m := server.newMessage(ctx, server.clients.NewClient(netip.Addr{}), nil)
 		defer m.releaseResources()
-		_, err := m.answerBody(strings.NewReader(formatFullBatch(formatCall("test_block"))))
+		_, err := m.answerBody(strings.NewReader(formatFullBatch(formatCall("test_block"))), nil)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }

@@ -5,21 +5,28 @@ import (
 	"sync"
 )
 
-var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeChunkBytes) }}
+// writeBufferPools has the free buffers of smallWriteBufferBytes and of writeChunkBytes.
+var writeBufferPools = map[int]*sync.Pool{smallWriteBufferBytes: {}, writeChunkBytes: {}}
 
 type unbufferedWriter struct{ *connection }
 
 func (w unbufferedWriter) Write(data []byte) (int, error) { return w.writeChunks(data) }
 
-// bufferWrites joins the writes until flushWrites into few system calls. A WebSocket's control frames are written
-// concurrently with both methods.
-func (c *connection) bufferWrites() {
-	if !c.addRequestBytes(writeChunkBytes + frameBufferBytes) {
+// bufferWrites joins the writes until flushWrites, of about byteCount, into few system calls. It does nothing while the write buffers'
+// part of the budget is exhausted. A WebSocket's control frames are written concurrently with both methods.
+func (c *connection) bufferWrites(byteCount int) {
+	size := writeChunkBytes
+	if byteCount <= smallMessageBytes {
+		size = smallWriteBufferBytes
+	}
+	if !c.writeBufferMemory.TryAcquire(int64(size)) {
 		return
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.writeBuffer = writeBuffers.Get().(*bufio.Writer)
+	if c.writeBuffer, _ = writeBufferPools[size].Get().(*bufio.Writer); c.writeBuffer == nil {
+		c.writeBuffer = bufio.NewWriterSize(nil, size)
+	}
 	c.writeBuffer.Reset(unbufferedWriter{c})
 }
 
@@ -33,7 +40,6 @@ func (c *connection) Write(data []byte) (int, error) {
 }
 
 func (c *connection) flushWrites() error {
-	defer c.addRequestBytes(-writeChunkBytes - frameBufferBytes)
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.writeBuffer == nil {
@@ -41,7 +47,8 @@ func (c *connection) flushWrites() error {
 	}
 	err := c.writeBuffer.Flush()
 	c.writeBuffer.Reset(nil)
-	writeBuffers.Put(c.writeBuffer)
+	c.writeBufferMemory.Release(int64(c.writeBuffer.Size()))
+	writeBufferPools[c.writeBuffer.Size()].Put(c.writeBuffer)
 	c.writeBuffer = nil
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
@@ -31,7 +32,7 @@ func (l budgetListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		address, _ := socket.RemoteAddr().(*net.TCPAddr)
-		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr()), throttle: l.server.throttle}
+		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr()), throttle: l.server.throttle, writeBufferMemory: l.server.writeBufferMemory}
 		accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
 		accepted.lease = l.server.connectionMemory.NewLease(accepted.client, accepted.abortTransfers)
 		if accepted.addRequestBytes(0) {
@@ -53,7 +54,7 @@ func limitUnsentBytes(socket *net.TCPConn) {
 	}
 }
 
-// connection is a TCP connection with a lease, whose idle time restarts at each write.
+// connection is a TCP connection with a lease, whose idle time restarts at each write. It is not idle while it has a call or a subscription.
 type connection struct {
 	net.Conn
 	client   *fairshare.Client
@@ -68,7 +69,8 @@ type connection struct {
 
 	writeMutex sync.Mutex
 	// writeBuffer is nil except after bufferWrites, and if the budget has no memory for it.
-	writeBuffer *bufio.Writer
+	writeBuffer       *bufio.Writer
+	writeBufferMemory *semaphore.Weighted
 }
 
 type connectionKey struct{}
@@ -77,8 +79,9 @@ func getConnection(request *http.Request) *connection {
 	return request.Context().Value(connectionKey{}).(*connection)
 }
 
+// addRequestBytes leaves the leases of ordinary connections equal, so that none of them revokes another for being larger.
 func (c *connection) addRequestBytes(byteCount int) bool {
-	return c.lease.Resize(connectionOverheadBytes + c.requestBytes.Add(int64(byteCount)))
+	return c.lease.Resize(connectionOverheadBytes + max(0, c.requestBytes.Add(int64(byteCount))-ordinaryHeaderBytes))
 }
 
 func (c *connection) observeState(state http.ConnState) {

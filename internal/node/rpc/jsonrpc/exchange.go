@@ -122,7 +122,7 @@ func (r request) isOvertaken(index int) bool {
 // runCalls runs the calls in order, apart from request.isOvertaken, and returns the parts of the reply.
 // There are none if all calls are notifications. It fails if the connection is closed.
 func (m *message) runCalls(decoded request) (reply net.Buffers, _ error) {
-	separator, terminator, replyBytes := "", "}\n", 0
+	separator, terminator := "", "}\n"
 	if decoded.isBatch {
 		separator, terminator = "[", "}]\n"
 	}
@@ -131,7 +131,7 @@ func (m *message) runCalls(decoded request) (reply net.Buffers, _ error) {
 		if index > 0 { // admitMessage has charged the first call.
 			next.err = cmp.Or(next.err, m.chargeTime(callCost))
 		}
-		if replyBytes > maxBatchReplyBytes {
+		if m.replyBytes > maxBatchReplyBytes {
 			next.err = errResponseTooLarge
 		}
 		return m.runCall(next)
@@ -155,7 +155,7 @@ func (m *message) runCalls(decoded request) (reply net.Buffers, _ error) {
 		}
 		prefix := slices.Concat([]byte(separator), []byte(`{"jsonrpc":"2.0","id":`), next.id, []byte(member))
 		reply, separator = append(reply, prefix, value), "},"
-		replyBytes += len(value)
+		m.replyBytes += len(value)
 		m.holdOrCancel(m.committedBytes + len(prefix) + len(value))
 	}
 	if reply == nil {

@@ -35,7 +35,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	peer := getConnection(request)
 	m := s.newMessage(request.Context(), peer.client, peer.abortTransfers)
 	defer m.releaseResources()
-	switch reply, err := m.answerBody(request.Body); {
+	switch reply, err := m.answerBody(request.Body, peer); {
 	case errors.Is(err, errRequestTooLarge):
 		http.Error(writer, err.Error(), http.StatusRequestEntityTooLarge)
 	case errors.Is(err, ErrOutOfMemory), errors.Is(err, errOutOfCPUTime), errors.Is(err, fairshare.ErrQueueTimeout):
@@ -59,16 +59,21 @@ func writeReply(writer http.ResponseWriter, peer *connection, reply net.Buffers)
 		_, _ = reply.WriteTo(writer)
 		return
 	}
-	peer.bufferWrites()
+	peer.bufferWrites(countBytes(reply))
 	_, _ = reply.WriteTo(writer)
 	_ = http.NewResponseController(writer).Flush()
 	_ = peer.flushWrites()
 }
 
-func (m *message) answerBody(body io.Reader) (net.Buffers, error) {
+// answerBody takes a nil peer for a client in this process.
+func (m *message) answerBody(body io.Reader, peer *connection) (net.Buffers, error) {
 	text, err := m.admitMessage(body)
 	if err != nil {
 		return nil, err
+	}
+	if peer != nil {
+		peer.lease.BeginUse()
+		defer peer.lease.EndUse()
 	}
 	return m.answerText(&text)
 }
@@ -103,7 +108,7 @@ func (t inProcessTransport) RoundTrip(request *http.Request) (*http.Response, er
 	defer request.Body.Close()
 	m := t.server.newMessage(request.Context(), t.client, func() {})
 	defer m.releaseResources()
-	reply, err := m.answerBody(request.Body)
+	reply, err := m.answerBody(request.Body, nil)
 	if err != nil {
 		return nil, err
 	}

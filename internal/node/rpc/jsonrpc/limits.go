@@ -2,7 +2,7 @@ package jsonrpc
 
 import "time"
 
-// The memory budget has three parts, so that the exhaustion of one leaves the others usable.
+// The memory budget has four parts, so that the exhaustion of one leaves the others usable.
 const (
 	// connectionBudgetBytes holds the connections and their HTTP headers: about 19,000 connections.
 	connectionBudgetBytes = 384 << 20
@@ -12,8 +12,10 @@ const (
 	maxWaitingBytes    = 32 << 10
 	// messageBudgetBytes holds all other requests, replies and notifications.
 	messageBudgetBytes = 256 << 20
+	// writeBufferBudgetBytes holds the buffers that join small writes. Without one, a reply needs more system calls.
+	writeBufferBudgetBytes = 32 << 20
 	// BudgetBytes is the sum of the parts.
-	BudgetBytes = connectionBudgetBytes + waitingBudgetBytes + messageBudgetBytes
+	BudgetBytes = connectionBudgetBytes + waitingBudgetBytes + messageBudgetBytes + writeBufferBudgetBytes
 
 	// In an exhausted part, these are revoked first: a connection without traffic, a method that waits, and
 	// a message that the client is slow to send or to read.
@@ -27,6 +29,8 @@ const (
 	// connectionOverheadBytes and messageOverheadBytes are mostly goroutine stacks and I/O buffers.
 	connectionOverheadBytes = 20 << 10
 	messageOverheadBytes    = 10 << 10
+	// ordinaryHeaderBytes is the part of connectionOverheadBytes that holds a decoded HTTP header of about 20 lines.
+	ordinaryHeaderBytes = 4 << 10
 	// valueOverheadBytes is the size of a decoded JSON value or HTTP header line.
 	valueOverheadBytes = 160
 	// elementOverheadBytes is the size of a call in a batch, with its error.
@@ -77,11 +81,15 @@ const (
 	// maxWebSocketRequests bounds the messages of a WebSocket that have neither called BeginWait nor been
 	// answered. At the limit, its further messages are not read.
 	maxWebSocketRequests = 32
+	// maxWebSocketNetworkWaits bounds the further messages that are in RunNetworkWait: 2,500 reads a second that each wait 400 ms.
+	maxWebSocketNetworkWaits = 1024
 	// A connection is closed unless it accepts writeChunkBytes in writeTimeout. The kernel holds about as
 	// many unsent bytes.
 	writeChunkBytes = 256 << 10
 	writeTimeout    = 10 * time.Second
 
+	// smallWriteBufferBytes holds smallMessageBytes with their HTTP header or their frames.
+	smallWriteBufferBytes = smallMessageBytes + 1<<10
 	// readChunkBytes bounds one charge for received bytes, and so the delay that it causes for other clients.
 	readChunkBytes = 64 << 10
 

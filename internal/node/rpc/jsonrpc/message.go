@@ -1,6 +1,7 @@
 package jsonrpc
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -29,10 +30,13 @@ type message struct {
 	// heldBytes is the size of both leases without messageOverheadBytes. committedBytes is the part that
 	// the request and the finished calls need.
 	heldBytes, committedBytes int
+	replyBytes                int
 	// isRefused is set once holdOrRefuse has canceled the message.
 	isRefused bool
-	// isInWindow is set while the message counts toward maxWebSocketRequests.
-	isInWindow bool
+	// window is the semaphore of the WebSocket in which the message has an element, or nil.
+	window chan struct{}
+	// revealedHeight is the result of GetRevealedHeight.
+	revealedHeight atomic.Uint64
 	// subscriptions start once the reply that has their ids is queued.
 	subscriptions []func()
 }
@@ -53,6 +57,18 @@ func GetClient(ctx context.Context) *fairshare.Client { return getMessage(ctx).c
 
 // GetArrivalTime returns the time at which the request or batch of ctx began to arrive.
 func GetArrivalTime(ctx context.Context) time.Time { return getMessage(ctx).startTime }
+
+// CountReplyBytes returns the size of the results of the earlier calls in the batch of ctx.
+func CountReplyBytes(ctx context.Context) int { return getMessage(ctx).replyBytes }
+
+// RevealHeight records that the reply of the method whose context is ctx may show the block at height.
+func RevealHeight(ctx context.Context, height uint64) {
+	m := getMessage(ctx)
+	m.revealedHeight.Store(max(height, m.revealedHeight.Load()))
+}
+
+// GetRevealedHeight returns the highest argument of RevealHeight in the batch of ctx.
+func GetRevealedHeight(ctx context.Context) uint64 { return getMessage(ctx).revealedHeight.Load() }
 
 // ChargeTime waits until the caller of the method whose context is ctx may use cost outside the workers.
 func ChargeTime(ctx context.Context, cost time.Duration) error {
@@ -85,6 +101,23 @@ func BeginWait(ctx context.Context) error {
 	m.lease.Resize(max(0, totalBytes-maxWaitingBytes))
 	m.leaveWindow()
 	return nil
+}
+
+// RunNetworkWait calls wait, which waits for other nodes and does no work. Meanwhile the message of ctx delays no later one of its
+// WebSocket, unless maxWebSocketNetworkWaits others wait too. Otherwise a connection would get only maxWebSocketRequests replies for each round trip.
+func RunNetworkWait(ctx context.Context, wait func() error) error {
+	m := getMessage(ctx)
+	if m.socket == nil || m.window != m.socket.requestWindow {
+		return wait()
+	}
+	select {
+	case m.socket.waitWindow <- struct{}{}:
+		m.leaveWindow()
+		m.window = m.socket.waitWindow
+	default:
+		return wait()
+	}
+	return cmp.Or(wait(), m.moveToWindow(ctx, m.socket.requestWindow))
 }
 
 // resizeLeases returns false if the memory is not available, or if a lease was revoked.
@@ -163,9 +196,21 @@ func (m *message) revokeMemory() {
 }
 
 func (m *message) leaveWindow() {
-	if m.isInWindow {
-		m.isInWindow = false
-		<-m.socket.window
+	if m.window != nil {
+		<-m.window
+		m.window = nil
+	}
+}
+
+// moveToWindow waits for room in window, and then leaves the current one.
+func (m *message) moveToWindow(ctx context.Context, window chan struct{}) error {
+	select {
+	case window <- struct{}{}:
+		m.leaveWindow()
+		m.window = window
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

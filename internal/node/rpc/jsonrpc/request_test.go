@@ -40,7 +40,7 @@ var expectedReplies = map[string]string{
 func (s *testServer) answerText(text []byte) ([]byte, error) {
 	m := s.newMessage(context.Background(), s.clients.NewClient(netip.Addr{}), nil)
 	defer m.releaseResources()
-	reply, err := m.answerBody(bytes.NewReader(text))
+	reply, err := m.answerBody(bytes.NewReader(text), nil)
 	return bytes.Join(reply, nil), err
 }
 

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
@@ -35,6 +36,7 @@ type Server struct {
 
 	clients                                        *fairshare.Registry
 	connectionMemory, waitingMemory, messageMemory *fairshare.Quota
+	writeBufferMemory                              *semaphore.Weighted
 	workers                                        *fairshare.Pool
 	throttle                                       *fairshare.Throttle
 	// webSockets has each open *webSocket as a key.
@@ -44,14 +46,15 @@ type Server struct {
 // NewServer returns a server without methods, which decodes large messages on workers.
 func NewServer(workers *fairshare.Pool, throttle *fairshare.Throttle, logger *slog.Logger) *Server {
 	return &Server{
-		logger:           logger,
-		panicLog:         rate.Sometimes{Interval: time.Minute},
-		clients:          fairshare.NewRegistry(),
-		connectionMemory: fairshare.NewQuota(min(connectionBudgetBytes, int64(process.GetConnectionLimit())*connectionOverheadBytes), connectionIdleTimeout),
-		waitingMemory:    fairshare.NewQuota(waitingBudgetBytes, waitingIdleTimeout),
-		messageMemory:    fairshare.NewQuota(messageBudgetBytes, transferIdleTimeout),
-		workers:          workers,
-		throttle:         throttle,
+		logger:            logger,
+		panicLog:          rate.Sometimes{Interval: time.Minute},
+		clients:           fairshare.NewRegistry(),
+		connectionMemory:  fairshare.NewQuota(min(connectionBudgetBytes, int64(process.GetConnectionLimit())*connectionOverheadBytes), connectionIdleTimeout),
+		waitingMemory:     fairshare.NewQuota(waitingBudgetBytes, waitingIdleTimeout),
+		messageMemory:     fairshare.NewQuota(messageBudgetBytes, transferIdleTimeout),
+		writeBufferMemory: semaphore.NewWeighted(writeBufferBudgetBytes),
+		workers:           workers,
+		throttle:          throttle,
 	}
 }
 

@@ -41,8 +41,10 @@ func NewSubscription(ctx context.Context) (*Subscription, error) {
 func (s *Subscription) Start(ctx context.Context, run func(context.Context)) {
 	runCtx, cancel := context.WithCancel(s.socket.ctx)
 	s.socket.subscriptions.Store(s.ID, cancel)
+	s.socket.peer.lease.BeginUse()
 	m := getMessage(ctx)
 	m.subscriptions = append(m.subscriptions, func() {
+		defer s.socket.peer.lease.EndUse()
 		defer cancel()
 		defer s.socket.subscriptions.Delete(s.ID)
 		run(runCtx)

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	frameBufferBytes  = 32 << 10
+	// frameBufferBytes is covered by the messageOverheadBytes of the reply in the buffer, whose goroutine has ended.
+	frameBufferBytes  = 8 << 10
 	drainPollInterval = 5 * time.Millisecond
 )
 
@@ -33,9 +34,9 @@ type webSocket struct {
 	// ctx ends when the connection is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// window has one element for each message whose isInWindow is set.
-	window       chan struct{}
-	messageCount atomic.Int64
+	// requestWindow and waitWindow count the messages toward maxWebSocketRequests and maxWebSocketNetworkWaits.
+	requestWindow, waitWindow chan struct{}
+	messageCount              atomic.Int64
 	// isClosing is set by the first refuseMessage.
 	isClosing atomic.Bool
 	// subscriptions maps each id to its context.CancelFunc.
@@ -53,6 +54,13 @@ type queuedReply struct {
 	written chan struct{}
 }
 
+func (r queuedReply) countBytes() (byteCount int) {
+	for _, text := range r.texts {
+		byteCount += countBytes(text)
+	}
+	return byteCount
+}
+
 // ServeWebSocket upgrades a request from Serve, and answers its messages. The caller must check the origin.
 func (s *Server) ServeWebSocket(writer http.ResponseWriter, request *http.Request) {
 	peer := getConnection(request)
@@ -60,7 +68,8 @@ func (s *Server) ServeWebSocket(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return // Upgrade has replied.
 	}
-	socket := &webSocket{server: s, peer: peer, frames: frames, window: make(chan struct{}, maxWebSocketRequests)}
+	socket := &webSocket{server: s, peer: peer, frames: frames}
+	socket.requestWindow, socket.waitWindow = make(chan struct{}, maxWebSocketRequests), make(chan struct{}, maxWebSocketNetworkWaits)
 	socket.ctx, socket.cancel = context.WithCancel(request.Context())
 	defer socket.cancel()
 	context.AfterFunc(socket.ctx, func() { _ = peer.Close() })
@@ -102,12 +111,12 @@ func (w *webSocket) receiveMessage() bool {
 		return false
 	}
 	select {
-	case w.window <- struct{}{}:
+	case w.requestWindow <- struct{}{}:
 	case <-w.ctx.Done():
 		return false
 	}
 	m := w.newMessage(w.ctx)
-	m.isInWindow = true
+	m.window = w.requestWindow
 	text, err := m.admitMessage(reader)
 	if err != nil {
 		w.refuseMessage(m, err)
@@ -141,6 +150,8 @@ func growStack(index int) byte {
 
 // answerMessage queues the reply with written, or closes the connection.
 func (w *webSocket) answerMessage(m *message, text *[]byte, written chan struct{}) {
+	w.peer.lease.BeginUse()
+	defer w.peer.lease.EndUse()
 	reply, err := m.answerText(text)
 	subscriptions := m.subscriptions
 	switch {
@@ -183,11 +194,7 @@ func (w *webSocket) drainReplies(ctx context.Context) {
 }
 
 func (w *webSocket) queueReply(reply queuedReply) {
-	byteCount := 0
-	for _, text := range reply.texts {
-		byteCount += countBytes(text)
-	}
-	reply.owner.beginReply(byteCount)
+	reply.owner.beginReply(reply.countBytes())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.queue = append(w.queue, reply)
@@ -209,7 +216,11 @@ func (w *webSocket) takeReplies() (replies []queuedReply) {
 // A certificate releases all of a block's replies at once.
 func (w *webSocket) writeReplies() {
 	for replies := w.takeReplies(); len(replies) > 0; replies = w.takeReplies() {
-		w.peer.bufferWrites()
+		byteCount := 0
+		for _, reply := range replies {
+			byteCount += reply.countBytes()
+		}
+		w.peer.bufferWrites(byteCount)
 		for index, reply := range replies {
 			for _, text := range reply.texts {
 				if w.ctx.Err() == nil && w.writeText(text) != nil {
