@@ -1,8 +1,6 @@
 package kvstore
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,20 +10,15 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 )
 
 const (
 	logSuffix   = ".log"
 	tableSuffix = ".sst"
-	// An empty file NUMBER.synced exists from the first sync of NUMBER.log until its removal. Pebble
-	// records no list of its logs, and would replay those on both sides of a missing one.
-	presenceSuffix = ".synced"
 )
 
 // parseFileNumber returns false unless name is a decimal number followed by suffix.
@@ -35,8 +28,13 @@ func parseFileNumber(name, suffix string) (uint64, bool) {
 	return number, hasSuffix && err == nil
 }
 
-func getPresencePath(logPath string) string {
-	return strings.TrimSuffix(logPath, logSuffix) + presenceSuffix
+// IsCreated reports whether directory has any file of a database. Open creates a database otherwise.
+func IsCreated(filesystem vfs.FS, directory string) (bool, error) {
+	names, err := filesystem.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return len(names) > 0, err
 }
 
 // verifyFiles returns errkind.ErrCorrupt for the damage that pebble.Open would accept.
@@ -46,6 +44,9 @@ func verifyFiles(filesystem vfs.FS, directory string, isReadOnly bool) error {
 		return nil
 	}
 	if err != nil {
+		return err
+	}
+	if _, err := readLineage(filesystem, directory, names); err != nil {
 		return err
 	}
 	for _, markName := range []string{manifestMarkName, logMarkName} {
@@ -64,76 +65,10 @@ func verifyFiles(filesystem vfs.FS, directory string, isReadOnly bool) error {
 	if manifestName == "" && slices.ContainsFunc(names, holdsRecords) {
 		return errkind.Corruptf("the directory has tables or logs, but no file marker.manifest.*")
 	}
+	if manifestName == "" {
+		return nil
+	}
 	return verifyLogSequence(filesystem, directory, manifestName, names, isReadOnly)
-}
-
-// verifyLogSequence accepts the loss of the last logs, which leaves an earlier state of the database.
-func verifyLogSequence(filesystem vfs.FS, directory, manifestName string, names []string, isReadOnly bool) error {
-	logNumbers := []uint64{0}
-	for _, name := range names {
-		if number, isLog := parseFileNumber(name, logSuffix); isLog {
-			logNumbers = append(logNumbers, number)
-		}
-	}
-	for _, name := range names {
-		number, isPresenceFile := parseFileNumber(name, presenceSuffix)
-		if !isPresenceFile || slices.Contains(logNumbers, number) {
-			continue
-		}
-		firstUnflushed, err := readFirstUnflushedLog(filesystem, filesystem.PathJoin(directory, manifestName))
-		if err != nil {
-			return classifyOpenError(err)
-		}
-		if firstUnflushed <= number && number < slices.Max(logNumbers) {
-			return errkind.Corruptf("write-ahead log %06d%s is missing", number, logSuffix)
-		}
-		if isReadOnly {
-			continue
-		}
-		if err := errors.Join(filesystem.Remove(filesystem.PathJoin(directory, name)), durablefs.SyncDirectory(filesystem, directory)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readFirstUnflushedLog returns the number of the lowest log that the manifest at path needs.
-func readFirstUnflushedLog(filesystem vfs.FS, path string) (logNumber uint64, err error) {
-	file, err := filesystem.Open(path)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	for edits := record.NewReader(file, 0); ; {
-		edit, err := edits.Next()
-		if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
-			return 0, err
-		}
-		if err != nil {
-			return logNumber, nil // The sync mark has shown that any invalid record is a torn tail.
-		}
-		logNumber = max(logNumber, decodeLogNumber(bufio.NewReader(edit)))
-	}
-}
-
-// decodeLogNumber returns the log number of a version edit, or 0. Only the comparator's name can precede it.
-func decodeLogNumber(edit *bufio.Reader) uint64 {
-	const comparatorTag, logNumberTag = 1, 2
-	readNumber := func() uint64 {
-		if number, err := binary.ReadUvarint(edit); err == nil {
-			return number
-		}
-		return 0
-	}
-	tag := readNumber()
-	if tag == comparatorTag {
-		_, _ = edit.Discard(int(readNumber())) // After a failure the next read fails too.
-		tag = readNumber()
-	}
-	if tag != logNumberTag {
-		return 0
-	}
-	return readNumber()
 }
 
 // tableFile reports a read beyond its end as corruption: Pebble reads only ranges that it has written.

@@ -55,7 +55,10 @@ func Open(directory string, identity Identity, options *pebble.Options, logger *
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", directory, classifyOpenError(err))
 	}
-	if err := checkIdentity(db, identity, options.ReadOnly); err != nil {
+	if err = checkIdentity(db, identity, options.ReadOnly); err == nil && !options.ReadOnly {
+		err = extendLineage(options.FS, directory)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", directory, err), db.Close())
 	}
 	return db, nil
@@ -97,7 +100,7 @@ func completeOptions(options *pebble.Options, logger *slog.Logger) *pebble.Optio
 	}
 	options.Logger = pebbleLogger{logger, exitProcess}
 	// On a full disk Pebble would panic, or retry a flush for ever while writers block.
-	options.FS = &markingFS{vfs.OnDiskFull(filesystem, func() { exitProcess(syscall.ENOSPC) }), exitProcess}
+	options.FS = &markingFS{FS: vfs.OnDiskFull(filesystem, func() { exitProcess(syscall.ENOSPC) }), exitProcess: exitProcess}
 	if options.ReadOnly {
 		options.FS = unlockedFS{options.FS}
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,30 +51,51 @@ func decodeMark(encoding []byte) (mark syncMark, isIntact bool) {
 	return mark, err == nil && mark.Version == markVersion && bytes.Equal(encoding, encodeMark(mark))
 }
 
+// newMark returns a mark that covers no byte of the file with name.
+func newMark(name string) syncMark {
+	mark := syncMark{Version: markVersion}
+	copy(mark.FileName[:], name)
+	return mark
+}
+
+func (m syncMark) getFileName() string { return string(bytes.TrimRight(m.FileName[:], "\x00")) }
+
+// readMark returns no error for a missing file.
+func readMark(filesystem vfs.FS, path string) (mark syncMark, isIntact bool, err error) {
+	var encoding bytes.Buffer
+	if _, err := copyPrefix(&encoding, filesystem, path, int64(binary.Size(syncMark{})+crc32.Size)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return mark, false, err
+	}
+	mark, isIntact = decodeMark(encoding.Bytes())
+	return mark, isIntact, nil
+}
+
+// verifyFile returns errkind.ErrCorrupt if the bytes that m covers have changed.
+func (m syncMark) verifyFile(filesystem vfs.FS, directory string) error {
+	checksum := newChecksum()
+	length, err := copyPrefix(checksum, filesystem, filesystem.PathJoin(directory, m.getFileName()), m.Length)
+	if err == nil && (length != m.Length || checksum.Sum32() != m.Checksum) {
+		return errkind.Corruptf("%s has %d synced bytes with checksum %08x, expected %d with checksum %08x",
+			m.getFileName(), length, checksum.Sum32(), m.Length, m.Checksum)
+	}
+	return err
+}
+
 // verifyMark returns errkind.ErrCorrupt if the file that the mark markName covers has changed.
 func verifyMark(filesystem vfs.FS, directory, markName string, isReadOnly bool) error {
 	markPath := filesystem.PathJoin(directory, markName)
-	var encoding bytes.Buffer
-	if _, err := copyPrefix(&encoding, filesystem, markPath, int64(binary.Size(syncMark{})+crc32.Size)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	mark, isIntact, err := readMark(filesystem, markPath)
+	if err != nil || !isIntact {
 		return err
 	}
-	mark, isIntact := decodeMark(encoding.Bytes())
-	if !isIntact {
+	switch err := mark.verifyFile(filesystem, directory); {
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case isReadOnly:
 		return nil
 	}
-	name, checksum := string(bytes.TrimRight(mark.FileName[:], "\x00")), newChecksum()
-	length, err := copyPrefix(checksum, filesystem, filesystem.PathJoin(directory, name), mark.Length)
-	switch {
-	case errors.Is(err, fs.ErrNotExist) && isReadOnly:
-		return nil
-	case errors.Is(err, fs.ErrNotExist):
-		// A power loss undid the file's creation, and Pebble may use its name again.
-		return eraseMark(filesystem, markPath)
-	case err == nil && (length != mark.Length || checksum.Sum32() != mark.Checksum):
-		return errkind.Corruptf("%s has %d synced bytes with checksum %08x, expected %d with checksum %08x",
-			name, length, checksum.Sum32(), mark.Length, mark.Checksum)
-	}
-	return err
+	// A power loss undid the file's creation, and Pebble may use its name again.
+	return eraseMark(filesystem, markPath)
 }
 
 func copyPrefix(destination io.Writer, filesystem vfs.FS, path string, maxBytes int64) (int64, error) {
@@ -101,6 +121,8 @@ type markingFS struct {
 	vfs.FS
 	// exitProcess follows a failed write to such a file, after which Pebble would panic.
 	exitProcess func(cause error)
+	// lastLog is nil until the first log is created. Pebble creates one at a time.
+	lastLog *markedFile
 }
 
 func (m *markingFS) Unwrap() vfs.FS { return m.FS }
@@ -119,6 +141,9 @@ func (m *markingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 }
 
 func (m *markingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := m.writeLink(path); err != nil {
+		return nil, err
+	}
 	file, err := m.FS.Create(path, category)
 	if err != nil {
 		return nil, err
@@ -127,23 +152,20 @@ func (m *markingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 }
 
 func (m *markingFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := m.writeLink(newPath); err != nil {
+		return nil, err
+	}
 	file, err := m.FS.ReuseForWrite(oldPath, newPath, category)
 	if err != nil {
 		return nil, err
 	}
-	m.removePresenceFile(oldPath)
+	m.removeLink(oldPath)
 	return m.attachMark(file, newPath)
 }
 
 func (m *markingFS) Remove(path string) error {
-	m.removePresenceFile(path)
+	m.removeLink(path)
 	return m.FS.Remove(path)
-}
-
-func (m *markingFS) removePresenceFile(path string) {
-	if strings.HasSuffix(path, logSuffix) {
-		_ = m.FS.Remove(getPresencePath(path)) // It need not exist, and Open removes one that remains.
-	}
 }
 
 func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
@@ -161,16 +183,9 @@ func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	marked := &markedFile{File: file, markFile: markFile, mark: syncMark{Version: markVersion}, checksum: newChecksum(), exitProcess: m.exitProcess}
-	copy(marked.mark.FileName[:], name)
+	marked := &markedFile{File: file, markFile: markFile, mark: newMark(name), checksum: newChecksum(), exitProcess: m.exitProcess}
 	if markName == logMarkName {
-		marked.createPresenceFile = sync.OnceValue(func() error {
-			presenceFile, err := m.FS.Create(getPresencePath(path), vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			return presenceFile.Close()
-		})
+		m.lastLog = marked
 	}
 	return marked, nil
 }
@@ -178,12 +193,12 @@ func (m *markingFS) attachMark(file vfs.File, path string) (vfs.File, error) {
 // markedFile is a file that one goroutine at a time writes sequentially from its start.
 type markedFile struct {
 	vfs.File
-	markFile    vfs.File
+	markFile vfs.File
+	// mark covers the synced bytes, and length and checksum all that were written.
 	mark        syncMark
+	length      int64
 	checksum    hash.Hash32
 	exitProcess func(cause error)
-	// createPresenceFile is nil for a manifest.
-	createPresenceFile func() error
 }
 
 func (f *markedFile) exitOnError(err error) {
@@ -194,7 +209,7 @@ func (f *markedFile) exitOnError(err error) {
 
 func (f *markedFile) Write(data []byte) (int, error) {
 	f.checksum.Write(data) // First, because vfs.File.Write may modify data.
-	f.mark.Length += int64(len(data))
+	f.length += int64(len(data))
 	count, err := f.File.Write(data)
 	f.exitOnError(err)
 	return count, nil
@@ -210,10 +225,7 @@ func (f *markedFile) SyncData() error { return f.syncAndMark(f.File.SyncData) }
 
 func (f *markedFile) syncAndMark(fsync func() error) error {
 	f.exitOnError(fsync())
-	if f.createPresenceFile != nil {
-		f.exitOnError(f.createPresenceFile())
-	}
-	f.mark.Checksum = f.checksum.Sum32()
+	f.mark.Length, f.mark.Checksum = f.length, f.checksum.Sum32()
 	_, err := f.markFile.WriteAt(encodeMark(f.mark), 0)
 	f.exitOnError(err)
 	return nil
