@@ -1,20 +1,24 @@
 package execution
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -30,13 +34,16 @@ const (
 	// RecentStateCount is the number of heights, ending at the head, that GetState serves. It may have
 	// fewer just after a restart or an import.
 	RecentStateCount = state.RecentStateCount
+
+	misplacedStoreAdvice = "if a store was moved, or its disk is not mounted, put it back"
 )
 
 // The state must be able to undo the blocks that the block store can lose. This fails to compile otherwise.
 const _ = uint(RecentStateCount - maxUnsyncedBlocks)
 
 // stores keeps the block store and the state database consistent across crashes. Either may lose
-// more unsynced blocks, and recovery rewinds the other to match. Only the goroutine that
+// more unsynced blocks, and recovery rewinds the other to match. A difference that no crash explains is
+// errkind.ErrCorrupt, and changes neither store, because each may be the only copy. Only the goroutine that
 // executes finalized payloads calls its methods.
 type stores struct {
 	blocks *chainstore.Store
@@ -50,6 +57,9 @@ type stores struct {
 }
 
 func openStores(config Config) (*stores, *derivedBlock, error) {
+	if err := checkMissingBlockStore(config); err != nil {
+		return nil, nil, err
+	}
 	// The block store is opened first: it locks the directory and checks the network.
 	blocks, err := chainstore.Open(config.buildBlockStoreConfig())
 	if err != nil {
@@ -79,7 +89,49 @@ func openStates(config Config, blocks *chainstore.Store, lastHeight protocol.Hei
 	if err != nil {
 		return nil, err
 	}
-	return state.Open(config.buildStateConfig(importedHeight), lastHeight)
+	stateConfig := config.buildStateConfig(importedHeight)
+	stateHeight, found, err := state.ReadHeight(stateConfig)
+	switch {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, errkind.Corruptf("the block store ends at height %d, but its state %s is missing or empty; %s", lastHeight, stateConfig.Directory, misplacedStoreAdvice)
+	case max(stateHeight, lastHeight)-min(stateHeight, lastHeight) > MaxRewindBlocks:
+		return nil, errkind.Corruptf("the block store ends at height %d and %s at height %d, but a crash separates them by at most %d blocks; %s",
+			lastHeight, stateConfig.Directory, stateHeight, MaxRewindBlocks, misplacedStoreAdvice)
+	}
+	return state.Open(stateConfig, lastHeight)
+}
+
+// checkMissingBlockStore keeps chainstore.Open from creating an empty store where the operator must put the right one back.
+func checkMissingBlockStore(config Config) error {
+	if isCreated, err := kvstore.IsCreated(cmp.Or(config.FS, vfs.Default), config.buildBlockStoreConfig().Directory); err != nil || isCreated {
+		return err
+	}
+	return checkNoExecutedState(config)
+}
+
+// checkNoExecutedState applies if there is no block. The only state can then be that of an unfinished genesis import.
+func checkNoExecutedState(config Config) error {
+	genesisConfig := config.buildStateConfig(0)
+	names, err := genesisConfig.FS.List(config.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, stateDirectoryPrefix) {
+			continue
+		}
+		stateConfig := genesisConfig
+		stateConfig.Directory = filepath.Join(config.Directory, name)
+		if height, _, err := state.ReadHeight(stateConfig); err != nil {
+			return err
+		} else if height > 0 {
+			return errkind.Corruptf("%s has the state of block %d, but the block store %s is missing or empty; %s",
+				stateConfig.Directory, height, config.buildBlockStoreConfig().Directory, misplacedStoreAdvice)
+		}
+	}
+	return nil
 }
 
 // removeOtherStates deletes the state databases that an import replaced or did not finish.
@@ -106,6 +158,9 @@ func (s *stores) removeOtherStates() error {
 func ensureGenesis(config Config, blocks *chainstore.Store) (protocol.Height, error) {
 	if lastHeight, found, err := blocks.GetLastHeight(); found || err != nil {
 		return lastHeight, err
+	}
+	if err := checkNoExecutedState(config); err != nil {
+		return 0, err
 	}
 	config.Logger.Info("importing the genesis state", "directory", config.Directory)
 	genesis, err := importGenesis(config.Network, config.buildStateConfig(0))

@@ -92,6 +92,36 @@ func TestCrashRewindsWithinBoundAndNotBelowDurablePin(t *testing.T) {
 	}
 }
 
+func TestStoresThatDoNotFitAreReportedAndKept(t *testing.T) {
+	t.Parallel()
+	oldDirectory, h := t.TempDir(), newHarness(t)
+	extendChain(h, 2)
+	h.Reopen()
+	for _, name := range []string{"blocks", "state"} {
+		copyStore(t, h, name, oldDirectory)
+	}
+	extendChain(h, execution.MaxRewindBlocks+1)
+	expected := h.Chain.Head().Load()
+	h.CloseChain()
+	for _, name := range []string{"blocks", "state"} {
+		path, movedPath := filepath.Join(h.Config.Directory, name), filepath.Join(t.TempDir(), name)
+		require.NoError(t, os.Rename(path, movedPath))
+		_, err := execution.Open(h.Config)
+		require.ErrorIs(t, err, errkind.ErrCorrupt, "missing %s", name)
+		require.NoDirExists(t, path)
+
+		require.NoError(t, os.Rename(filepath.Join(oldDirectory, name), path))
+		_, err = execution.Open(h.Config)
+		require.ErrorIs(t, err, errkind.ErrCorrupt, "old %s", name)
+		require.NoError(t, errors.Join(os.RemoveAll(path), os.Rename(movedPath, path)))
+
+		chain, err := execution.Open(h.Config)
+		require.NoError(t, err)
+		requireEqualBlocks(t, expected, chain.Head().Load())
+		require.NoError(t, chain.Close())
+	}
+}
+
 // A step is a height at which the chain was closed.
 func TestDiskFaults(t *testing.T) {
 	t.Parallel()

@@ -53,6 +53,21 @@ func (c Config) openPebble() (*pebble.DB, error) {
 	return kvstore.Open(c.Directory, kvstore.Identity{FormatVersion: formatVersion, NetworkHash: c.GenesisHash}, c.buildOptions(), c.Logger)
 }
 
+// ReadHeight returns the height of the stored state, and creates no database. found is false if config.Directory
+// is missing, or if its import is unfinished. No Database or Importer may have the directory open.
+func ReadHeight(config Config) (height protocol.Height, found bool, err error) {
+	if isCreated, err := kvstore.IsCreated(config.FS, config.Directory); err != nil || !isCreated {
+		return 0, false, err
+	}
+	disk, err := config.openPebble()
+	if err != nil {
+		return 0, false, err
+	}
+	var head headRecord
+	found, err = (&Database{disk: disk}).readMetadata([]byte{prefixHead}, &head)
+	return head.Height, found, errors.Join(err, disk.Close())
+}
+
 // scanWords calls visit for the words with keys in [start, end) in ascending order, until it returns
 // false. An empty bound is no limit. The arguments of visit are valid only during the call.
 func scanWords(source pebble.Reader, start, end []byte, visit func(Record, *decodedRecord) bool) error {
