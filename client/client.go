@@ -44,8 +44,10 @@ type Client struct {
 
 // Dial connects to the node at url (http, https, ws or wss), and checks that it belongs to the
 // network of the genesis file at genesisPath. It succeeds also while the node is syncing.
+//
+// It stores the latest verified epoch as OpenVerifier does, in the result of SelectEpochDirectory, unless it cannot write there.
 func Dial(ctx context.Context, url, genesisPath string) (*Client, error) {
-	verifier, err := LoadVerifier(genesisPath)
+	verifier, err := openDefaultVerifier(genesisPath)
 	if err != nil {
 		return nil, err
 	}

@@ -4,19 +4,25 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/statefile"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-const epochFileFormatVersion = 1
+const (
+	epochFileFormatVersion = 1
+	// EpochDirectoryName is the last element of a result of SelectEpochDirectory.
+	EpochDirectoryName = "verified-epochs"
+)
 
 // epochStore keeps the latest verified epoch of one network, in the encoding of a checkpoint. Processes may share its file.
 type epochStore struct {
@@ -48,6 +54,32 @@ func OpenVerifier(genesisPath, storeDirectory string) (*Verifier, error) {
 		return nil, err
 	}
 	return verifier, nil
+}
+
+// SelectEpochDirectory returns the default storeDirectory of OpenVerifier, which is beside the genesis file. If that is read-only, it
+// is in fallbackDirectory, or if that is empty, in the user's configuration directory.
+func SelectEpochDirectory(genesisPath, fallbackDirectory string) (string, error) {
+	genesisDirectory := filepath.Dir(genesisPath)
+	switch {
+	case unix.Access(genesisDirectory, unix.W_OK) == nil:
+		return filepath.Join(genesisDirectory, EpochDirectoryName), nil
+	case fallbackDirectory != "":
+		return filepath.Join(fallbackDirectory, EpochDirectoryName), nil
+	}
+	configDirectory, err := os.UserConfigDir()
+	if err != nil {
+		return "", fmt.Errorf("%s is not writable: %w", genesisDirectory, err)
+	}
+	return filepath.Join(configDirectory, "pinchain", EpochDirectoryName), nil
+}
+
+// openDefaultVerifier returns the verifier of Dial.
+func openDefaultVerifier(genesisPath string) (*Verifier, error) {
+	directory, err := SelectEpochDirectory(genesisPath, "")
+	if err != nil || os.MkdirAll(directory, 0o755) != nil || unix.Access(directory, unix.W_OK) != nil {
+		return LoadVerifier(genesisPath)
+	}
+	return OpenVerifier(genesisPath, directory)
 }
 
 // storeLatestEpoch touches the disk only if v has verified an epoch since the last success.

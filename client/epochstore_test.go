@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -135,5 +136,23 @@ func TestMultiClientRefusesAnEpochWhoseEndAnyNodeProves(t *testing.T) {
 			}
 			require.ErrorIs(t, sendToRetiredNode(), ErrInvalidProof)
 		})
+	}
+}
+
+func TestDialRemembersAnEndedEpoch(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 4)
+	genesisPath := prooftest.WriteGenesis(t, genesis.Network)
+	next := genesis.EndEpoch(t, 10, protocoltest.DeriveKeys(10, 1))
+	// The second node belongs to the retired validators.
+	for index, node := range []epochNode{{epochs: []*protocoltest.Fixture{next}}, {}} {
+		methods, epoch := rpc.NewServer(), new(atomic.Uint32)
+		epoch.Store(uint32(len(node.epochs)))
+		require.NoError(t, methods.RegisterName("pin", delayedNode{epochNode: node, genesis: genesis.Network, epoch: epoch}))
+		server := httptest.NewServer(methods)
+		t.Cleanup(server.Close)
+		connection, err := Dial(t.Context(), server.URL, genesisPath)
+		require.NoError(t, err)
+		t.Cleanup(connection.Close)
+		require.EqualValues(t, 1, connection.Verifier().Epoch(), "node %d", index)
 	}
 }

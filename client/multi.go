@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 // MultiClient sends transactions through several nodes of one network. It prefers the nodes that
@@ -55,8 +57,10 @@ func NewMultiClient(urls []string, verifier *Verifier, connectionsPerNode int) (
 		dials = append(dials, func(ctx context.Context) (*Client, error) { return DialWithVerifier(ctx, url, verifier) })
 	}
 	m := newMultiClient(dials, verifier, connectionsPerNode)
+	endpoints := make([]string, len(urls))
 	for index, node := range m.endpoints {
-		node.firstIndex = slices.Index(urls, urls[index])
+		endpoints[index] = httptransport.NormalizeEndpoint(urls[index])
+		node.firstIndex = slices.Index(endpoints, endpoints[index])
 	}
 	return m, nil
 }

@@ -320,3 +320,14 @@ func TestTimeoutsOfAStalledNetworkDoNotCopyABacklogToOtherNodes(t *testing.T) {
 		require.Less(t, requestCount-counts[0], seriesLength/2)
 	})
 }
+
+func TestSendLeavesAStalledNodeAndThenOneThatReportsTimeouts(t *testing.T) {
+	runSimulation(t, 3, 1, 1, func(t *testing.T, network *simulatedNetwork) {
+		network.nodes[0].behavior.Store(nodeBehavior{isStalled: true})
+		network.nodes[1].behavior.Store(nodeBehavior{err: &nodeError{Code: pinapi.CodeReceiptTimeout}})
+		// The send moves from node 0 to node 1, which is the only available one at that time.
+		network.client.endpoints[2].suspend(time.Millisecond)
+		time.AfterFunc(time.Millisecond/2, func() { network.client.endpoints[0].suspend(time.Minute) })
+		require.Less(t, network.sendSeries(1, preferNode(0))[0], 5*time.Second)
+	})
+}

@@ -314,9 +314,11 @@ func (s *send) handlePrimaryError(failed *attempt) (hasNode bool) {
 	return true
 }
 
-// shouldMoveAfterTimeout is false if a second node has not executed the transaction either, or if it waits for a lower nonce.
+// shouldMoveAfterTimeout is false if a second available node has not executed the transaction either, or if it waits for a lower nonce.
 // A retry at the same node costs the network nothing, whereas a move adds copies of the sender's whole backlog. It requires the mutex of shard.
-func (s *send) shouldMoveAfterTimeout() bool { return s.hedge == nil && s.queue.getRank(s) == 0 }
+func (s *send) shouldMoveAfterTimeout() bool {
+	return (s.hedge == nil || !s.hedge.node.isAvailable.Load()) && s.queue.getRank(s) == 0
+}
 
 // handleOverloadRefusal moves the sender to alternative unless the overload extends beyond node. One node may
 // lie, or may only have a low limit for a sender that has just arrived. It requires the mutex of shard.

@@ -10,27 +10,25 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 const (
 	// maxIdleConnections bounds the pooled HTTP connections to one node. Each waiting send occupies
 	// a connection, and one block releases thousands at once; net/http's default keeps only 2.
 	maxIdleConnections = 16384
-	// idleConnectionTimeout is below the node's, so that no request races with the node's close.
-	idleConnectionTimeout = 90 * time.Second
-	// maxReplyBytes bounds what a node can make one call read.
+	// maxReplyBytes bounds what a node can make a Client read in all its open replies.
 	maxReplyBytes = 256 << 20
 )
 
 func newTransport() *http.Transport {
-	return &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		MaxIdleConnsPerHost: maxIdleConnections,
-		IdleConnTimeout:     idleConnectionTimeout,
-	}
+	transport := httptransport.New()
+	// A node compresses nothing, and a compressed reply would let it spend a thousand times its bandwidth in memory.
+	transport.MaxIdleConnsPerHost, transport.DisableCompression = maxIdleConnections, true
+	return transport
 }
 
 func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*rpc.Client, proofTransport, error) {
@@ -43,9 +41,9 @@ func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*
 		return nil, nil, err
 	}
 	if strings.HasPrefix(address.Scheme, "http") {
-		limiter := replyLimiter{transport}
-		connection, err := rpc.DialOptions(ctx, rawURL, rpc.WithHTTPClient(newHTTPClient(replyChecker{limiter})))
-		return connection, httpTransport{url: rawURL, client: newHTTPClient(limiter)}, err
+		limiter := &replyLimiter{next: transport}
+		connection, err := rpc.DialOptions(ctx, rawURL, rpc.WithHTTPClient(httptransport.NewClient(replyChecker{limiter})))
+		return connection, httpTransport{url: rawURL, client: httptransport.NewClient(limiter)}, err
 	}
 	connection, err := dialThroughRelay(ctx, *address)
 	if err != nil {
@@ -57,11 +55,6 @@ func dialRPC(ctx context.Context, rawURL string, transport http.RoundTripper) (*
 		return nil, nil, err
 	}
 	return connection, proofs, nil
-}
-
-func newHTTPClient(transport http.RoundTripper) *http.Client {
-	// A node is not trusted to direct requests to another host.
-	return &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // replyChecker applies checkReply to each response that go-ethereum's client would decode.
@@ -81,17 +74,4 @@ func (c replyChecker) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = io.NopCloser(bytes.NewReader(reply))
 	return response, nil
-}
-
-// replyLimiter fails the read of a response body at maxReplyBytes.
-type replyLimiter struct {
-	next http.RoundTripper
-}
-
-func (l replyLimiter) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := l.next.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxReplyBytes)
-	}
-	return response, err
 }

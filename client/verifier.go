@@ -98,7 +98,8 @@ func (v *Verifier) ExternalParams() *chaincfg.Params { return v.network.External
 // addresses, topics, data and order are proven. GasUsed is derived from the proven preceding
 // receipt; Type, TxHash, ContractAddress and EffectiveGasPrice from the proven transaction and
 // header; Bloom from the logs. Log.Index, the position of a log in its block, cannot be proven
-// without every earlier receipt, and is always zero.
+// without every earlier receipt. It is (TransactionIndex+1)<<32 plus the log's position in the receipt, which
+// is unique and ascending in the block, and differs from every index that eth_getLogs returns.
 func (v *Verifier) VerifyReceipt(transactionHash common.Hash, proof []byte) (*types.Receipt, error) {
 	decoded, err := receiptproof.Decode(proof)
 	if err != nil {

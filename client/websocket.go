@@ -66,14 +66,13 @@ func (t *webSocketTransport) connectSocket(ctx context.Context) (*socket, error)
 
 // startSocket serves connection until it fails or ctx ends, and then closes it.
 func startSocket(ctx context.Context, connection *websocket.Conn) *socket {
-	s := &socket{connection: connection, requests: make(chan []byte, requestQueueLength)}
+	s := &socket{pinger: newPinger(connection), requests: make(chan []byte, requestQueueLength)}
 	lifetime, endLifetime := context.WithCancelCause(ctx)
 	s.lifetime = lifetime
-	connection.SetPongHandler(func(string) error { s.unansweredPingCount.Store(0); return nil })
 	context.AfterFunc(lifetime, func() { _ = connection.Close() })
 	go func() { endLifetime(s.writeRequests()) }()
 	go func() { endLifetime(s.readReplies()) }()
-	go func() { endLifetime(s.sendPings()) }()
+	go func() { endLifetime(s.sendPings(lifetime)) }()
 	return s
 }
 
@@ -105,13 +104,12 @@ func (t *webSocketTransport) exchangeMessages(ctx context.Context, requestID uin
 
 // socket is one WebSocket connection.
 type socket struct {
-	connection *websocket.Conn
+	*pinger
 	// lifetime ends with the cause of the connection's end.
 	lifetime context.Context
 	requests chan []byte
 	// replyChannels maps the id of each open request to a chan *bytes.Buffer of capacity 1.
-	replyChannels       sync.Map
-	unansweredPingCount atomic.Int32
+	replyChannels sync.Map
 }
 
 func (s *socket) writeRequests() error {
@@ -133,12 +131,8 @@ func (s *socket) writeRequests() error {
 // readReplies leaves decoding to the callers, which run in parallel.
 func (s *socket) readReplies() error {
 	for {
-		_, message, err := s.connection.NextReader()
-		if err != nil {
-			return err
-		}
 		reply := replyBuffers.Get().(*bytes.Buffer)
-		if _, err := reply.ReadFrom(progressReader{message, s}); err != nil {
+		if _, err := s.readMessage(reply); err != nil {
 			return err
 		}
 		requestID, err := decodeReplyID(reply.Bytes())

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -14,6 +15,8 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 // dialPipe returns the client end of an in-memory WebSocket, and runs serve on the other end.
@@ -155,4 +158,26 @@ func TestEveryCallOnAFailingWebSocketEndsWithARetryableError(t *testing.T) {
 	}
 	callers.Wait()
 	require.NoError(t, ctx.Err())
+}
+
+func TestCallOnAPausedNodeFailsAlthoughOtherCallsAreSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, err := dialRelay(t.Context(), net.Pipe, func(context.Context) (*websocket.Conn, error) {
+			return dialPipe(t, func(connection *websocket.Conn) {
+				_, _ = io.Copy(io.Discard, connection.NetConn()) // The kernel of a paused node still accepts bytes.
+			}), nil
+		})
+		require.NoError(t, err)
+		defer connection.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		go func() {
+			for concurrency.Sleep(ctx, 7*time.Second) {
+				_ = connection.Notify(ctx, "eth_chainId")
+			}
+		}()
+		err = connection.CallContext(ctx, nil, "eth_blockNumber")
+		require.NoError(t, ctx.Err())
+		require.True(t, IsRetryable(err), "%v", err)
+	})
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/gorilla/websocket"
+
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 // openWebSocket connects to address. Unlike websocket.Dialer alone, it ends the handshake when ctx is canceled, and
@@ -24,7 +26,7 @@ func openWebSocket(ctx context.Context, address url.URL) (*websocket.Conn, error
 	detachContext := func() bool { return true }
 	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment, ReadBufferSize: socketReadBufferBytes}
 	dialer.NetDialContext = func(dialContext context.Context, network, host string) (net.Conn, error) {
-		stream, err := new(net.Dialer).DialContext(dialContext, network, host)
+		stream, err := httptransport.NewDialer().DialContext(dialContext, network, host)
 		if err == nil {
 			detachContext = context.AfterFunc(ctx, func() { _ = stream.Close() })
 		}

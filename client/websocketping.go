@@ -1,11 +1,16 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 const (
@@ -14,28 +19,45 @@ const (
 	maxUnansweredPings = 4
 )
 
-// sendPings returns an error once the node has sent no pong and no part of a reply since maxUnansweredPings pings.
-func (s *socket) sendPings() error {
-	for {
-		select {
-		case <-time.After(socketPingInterval):
-		case <-s.lifetime.Done():
-			return nil
-		}
-		if s.unansweredPingCount.Add(1) > maxUnansweredPings {
-			return fmt.Errorf("%w: the node sent nothing after %d WebSocket pings", errNoReply, maxUnansweredPings)
-		}
-		_ = writeControl(s.connection, websocket.PingMessage, nil) // An unsent ping counts as unanswered.
-	}
+// pinger detects a dead node on one WebSocket, whatever the client sends meanwhile.
+type pinger struct {
+	connection      *websocket.Conn
+	unansweredCount atomic.Int32
 }
 
-// progressReader resets the unansweredPingCount of socket at each read, because a pong waits behind a long reply.
+// newPinger must precede the first read of connection.
+func newPinger(connection *websocket.Conn) *pinger {
+	p := &pinger{connection: connection}
+	connection.SetPongHandler(func(string) error { p.unansweredCount.Store(0); return nil })
+	return p
+}
+
+// sendPings returns nil when ctx ends, or an error once the node has sent no pong and no part of a message since maxUnansweredPings pings.
+func (p *pinger) sendPings(ctx context.Context) error {
+	for concurrency.Sleep(ctx, socketPingInterval) {
+		if p.unansweredCount.Add(1) > maxUnansweredPings {
+			return fmt.Errorf("%w: the node sent nothing after %d WebSocket pings", errNoReply, maxUnansweredPings)
+		}
+		_ = writeControl(p.connection, websocket.PingMessage, nil) // An unsent ping counts as unanswered.
+	}
+	return nil
+}
+
+// readMessage appends the next message to buffer. Each part counts as an answer, because a pong waits behind a long message.
+func (p *pinger) readMessage(buffer *bytes.Buffer) (messageType int, err error) {
+	messageType, message, err := p.connection.NextReader()
+	if err == nil {
+		_, err = buffer.ReadFrom(progressReader{message, p})
+	}
+	return messageType, err
+}
+
 type progressReader struct {
 	message io.Reader
-	socket  *socket
+	pinger  *pinger
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
-	defer r.socket.unansweredPingCount.Store(0)
+	defer r.pinger.unansweredCount.Store(0)
 	return r.message.Read(buffer)
 }

@@ -22,9 +22,6 @@ import (
 // and then reads nothing. Every earlier call thus fails, and every later one is sent on a new connection.
 const barrierMethod = "relay_barrier"
 
-// relayPongTimeout is below the 30 s of go-ethereum's client, so that a barrier also precedes this failure.
-const relayPongTimeout = 29 * time.Second
-
 // dialThroughRelay returns go-ethereum's client for the WebSocket at address. That client has no hook between receiving
 // a message and decoding it, so each of its connections is a pipe to a relay that applies checkReply.
 func dialThroughRelay(ctx context.Context, address url.URL) (*rpc.Client, error) {
@@ -65,21 +62,18 @@ func runRelay(pipe net.Conn, remote *websocket.Conn, sendBarrier func(context.Co
 	if err != nil {
 		return
 	}
-	// The client's pings must detect a dead node, so the relay does not answer them itself.
-	local.SetPingHandler(func(data string) error {
-		if remote.NetConn().SetReadDeadline(time.Now().Add(relayPongTimeout)) != nil || writeControl(remote, websocket.PingMessage, []byte(data)) != nil {
-			_ = remote.Close()
-		}
-		return nil
-	})
-	remote.SetPongHandler(func(data string) error {
-		return errors.Join(remote.SetReadDeadline(time.Time{}), writeControl(local, websocket.PongMessage, []byte(data)))
-	})
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	// go-ethereum's client postpones its ping at each write, so the relay answers those and sends its own.
+	remotePinger := newPinger(remote)
+	go func() {
+		if remotePinger.sendPings(ctx) != nil {
+			_ = remote.Close() // relayReplies then fails.
+		}
+	}()
 	failures := make(chan error, 1)
 	go func() {
-		failures <- relayReplies(remote, local)
+		failures <- relayReplies(remotePinger, local)
 		_ = remote.Close()
 		if ctx.Err() == nil {
 			sendBarrier(ctx)
@@ -105,14 +99,15 @@ func runRelay(pipe net.Conn, remote *websocket.Conn, sendBarrier func(context.Co
 }
 
 // relayReplies returns the first failure.
-func relayReplies(remote, local *websocket.Conn) error {
+func relayReplies(remote *pinger, local *websocket.Conn) error {
 	for {
-		messageType, message, err := remote.ReadMessage()
+		var message bytes.Buffer
+		messageType, err := remote.readMessage(&message)
 		if err == nil {
-			err = checkReply(message)
+			err = checkReply(message.Bytes())
 		}
 		if err == nil {
-			err = local.WriteMessage(messageType, message)
+			err = local.WriteMessage(messageType, message.Bytes())
 		}
 		if err != nil {
 			return err

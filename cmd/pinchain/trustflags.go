@@ -4,16 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/pflag"
-	"golang.org/x/sys/unix"
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/internal/lend/connection"
 )
-
-const epochDirectoryName = "verified-epochs"
 
 // trustFlags selects the epochs from which a command verifies receipts.
 type trustFlags struct {
@@ -22,7 +18,7 @@ type trustFlags struct {
 
 func (f *trustFlags) addTrustFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.checkpointPath, "checkpoint", "", "file from \"pinchain verify --export-checkpoint\"; its epoch is stored, so it is needed once")
-	flags.StringVar(&f.epochDirectory, "epoch-dir", "", "directory that stores the latest verified epoch (default: "+epochDirectoryName+
+	flags.StringVar(&f.epochDirectory, "epoch-dir", "", "directory that stores the latest verified epoch (default: "+client.EpochDirectoryName+
 		" beside the genesis file, or else in the custodian's --data-dir or the user's configuration directory)")
 }
 
@@ -47,20 +43,14 @@ func (f *trustFlags) openVerifier(genesisPath, fallbackDirectory string) (*clien
 }
 
 func (f *trustFlags) selectEpochDirectory(genesisPath, fallbackDirectory string) (string, error) {
-	genesisDirectory := filepath.Dir(genesisPath)
-	switch {
-	case f.epochDirectory != "":
+	if f.epochDirectory != "" {
 		return f.epochDirectory, nil
-	case unix.Access(genesisDirectory, unix.W_OK) == nil:
-		return filepath.Join(genesisDirectory, epochDirectoryName), nil
-	case fallbackDirectory != "":
-		return filepath.Join(fallbackDirectory, epochDirectoryName), nil
 	}
-	configDirectory, err := os.UserConfigDir()
+	directory, err := client.SelectEpochDirectory(genesisPath, fallbackDirectory)
 	if err != nil {
-		return "", fmt.Errorf("%s is not writable, so --epoch-dir is required: %w", genesisDirectory, err)
+		return "", fmt.Errorf("--epoch-dir is required: %w", err)
 	}
-	return filepath.Join(configDirectory, "pinchain", epochDirectoryName), nil
+	return directory, nil
 }
 
 func (f *trustFlags) dialLendNode(_ context.Context, urls []string, genesisPath string) (lendNode, error) {

@@ -86,7 +86,11 @@ func (s *verifySession) runCheck(command *cobra.Command, check func(context.Cont
 	if err != nil {
 		return err
 	}
-	if s.node, err = client.Dial(ctx, url, s.getGenesisPath()); err != nil {
+	verifier, err := client.LoadVerifier(s.getGenesisPath()) // The external chain, not a stored epoch, must decide between histories.
+	if err != nil {
+		return err
+	}
+	if s.node, err = client.DialWithVerifier(ctx, url, verifier); err != nil {
 		return err
 	}
 	defer s.node.Close()

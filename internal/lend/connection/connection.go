@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 // readTimeout bounds one request, so that a paused node fails also in a command without a timeout.
@@ -32,9 +33,11 @@ type Group struct {
 
 // DialGroup connects in the background, so that no node delays the use of another.
 func DialGroup(urls []string, verifier *client.Verifier) (*Group, error) {
+	endpoints := make([]string, len(urls))
 	for index, url := range urls {
-		if slices.Contains(urls[:index], url) {
-			return nil, fmt.Errorf("--rpc names %s twice, so its answers would count as those of two nodes", url)
+		endpoints[index] = httptransport.NormalizeEndpoint(url)
+		if firstIndex := slices.Index(endpoints, endpoints[index]); firstIndex < index {
+			return nil, fmt.Errorf("--rpc names %s twice, the second time as %s, so its answers would count as those of two nodes", urls[firstIndex], url)
 		}
 	}
 	nodes, err := client.NewMultiClient(urls, verifier, 1)

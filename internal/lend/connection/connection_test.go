@@ -31,3 +31,10 @@ func TestRepeatedURLIsRefused(t *testing.T) {
 	_, err := DialGroup([]string{"http://127.0.0.1:1", "http://127.0.0.1:2", "http://127.0.0.1:1"}, nil)
 	require.ErrorContains(t, err, "names http://127.0.0.1:1 twice")
 }
+
+func TestOtherSpellingOfAURLIsRefused(t *testing.T) {
+	for _, spelling := range []string{"http://127.0.0.1:80/", "HTTP://LocalHost.", "ws://user:password@127.0.0.1", "http://[::ffff:127.0.0.1]:080//#part"} {
+		_, err := DialGroup([]string{"http://127.0.0.1", spelling}, nil)
+		require.ErrorContains(t, err, "twice", spelling)
+	}
+}

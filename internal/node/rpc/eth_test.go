@@ -102,8 +102,8 @@ func TestEthclientDecodesEveryTransactionType(t *testing.T) {
 		expectedReceipt.Logs = ensureArray(expectedReceipt.Logs)
 		requireEqualJSON(t, expectedReceipt, receipts[index])
 		requireEqualJSON(t, expectedReceipt, mustSucceed(node.client.TransactionReceipt(ctx, hash))(t))
-		for _, log := range receipts[index].Logs {
-			log.Index = 0
+		for position, log := range receipts[index].Logs {
+			log.Index = uint((index+1)<<32 + position)
 		}
 		requireEqualJSON(t, receipts[index], mustSucceed(node.client.GetVerifiedReceipt(ctx, hash))(t))
 	}

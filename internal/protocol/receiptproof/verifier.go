@@ -58,7 +58,7 @@ func NewVerifier(network *protocol.Network) *Verifier {
 }
 
 // VerifyReceipt returns the receipt that encoding proves for transactionHash. Every field is proven
-// or derived from proven data, except Log.Index, which is zero. Every error wraps errkind.ErrInvalid.
+// or derived from proven data, except Log.Index, which is that of EncodeLogIndex. Every error wraps errkind.ErrInvalid.
 func (v *Verifier) VerifyReceipt(transactionHash common.Hash, encoding []byte) (*types.Receipt, error) {
 	proof, err := Decode(encoding)
 	if err != nil {
@@ -108,11 +108,16 @@ func (v *Verifier) VerifyProof(transactionHash common.Hash, proof *Proof) (*type
 		Tx:          transaction,
 		TxIndex:     uint(proof.Index),
 	})
-	// A log's index in the block depends on every earlier receipt, which the proof omits.
-	for _, log := range receipt.Logs {
-		log.Index = 0
+	for position, log := range receipt.Logs {
+		log.Index = EncodeLogIndex(receipt.TransactionIndex, position)
 	}
 	return &receipt, nil
+}
+
+// EncodeLogIndex returns the substitute for a log's index in its block, which depends on the earlier receipts that a proof omits.
+// It is unique and ascending in the block as the index is, and it exceeds every index, so it identifies no other log of eth_getLogs.
+func EncodeLogIndex(transactionIndex uint, position int) uint {
+	return (transactionIndex+1)<<32 | uint(position)
 }
 
 // verifyHeaders returns the first header of proof and its hash, if the certificate covers it.

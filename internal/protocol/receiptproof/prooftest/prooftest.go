@@ -60,7 +60,7 @@ func NewBlock(network *protocol.Network, transactionCount int) *Block {
 		for position := range byte(index % 3) {
 			receipt.Logs = append(receipt.Logs, &types.Log{
 				Address: common.Address{position}, Topics: []common.Hash{{byte(index)}, {position}}, Data: []byte{1, position},
-				BlockNumber: blockHeight, BlockTimestamp: blockTime, TxHash: transaction.Hash(), TxIndex: uint(index),
+				BlockNumber: blockHeight, BlockTimestamp: blockTime, TxHash: transaction.Hash(), TxIndex: uint(index), Index: uint(index+1)<<32 + uint(position),
 			})
 		}
 		cumulativeGas += receipt.GasUsed

@@ -1,0 +1,13 @@
+# `client.Dial` forgot an ended epoch
+
+**Found by** a model reviewer, by reading.
+
+**How it showed.** After a restart, a program accepted receipts that retired keys had signed, although its earlier run had seen their epoch end.
+
+**Cause.** Only `OpenVerifier` stored the epoch.
+
+**Fix.** `Dial` stores it where `pinchain lend` does. `pinchain verify` uses no store, because it must be able to compare histories.
+
+**What remains.** A program without any writable directory still stores nothing, so that it keeps working.
+
+**Test.** `TestDialRemembersAnEndedEpoch` fails without the fix.
