@@ -113,7 +113,7 @@ func TestLogFilterResolvesTheHashesOfItsRange(t *testing.T) {
 }
 
 func TestPollsOfABatchStayBelowTheReplyLimitsOfClientsAndLoseNoLog(t *testing.T) {
-	const portalReplyBytes, blockCount, logCount = 4 << 20, 30, 3
+	const viemReplyBytes, blockCount, logCount = 10 << 20, 40, 3
 	node := startNode(t)
 	ids := []any{mustSucceed(node.callMethod("eth_newFilter", jsonObject{}))(t), mustSucceed(node.callMethod("eth_newFilter", jsonObject{}))(t)}
 	code := program.New()
@@ -130,7 +130,7 @@ func TestPollsOfABatchStayBelowTheReplyLimitsOfClientsAndLoseNoLog(t *testing.T)
 		}))
 		logs := slices.Concat(first, second)
 		require.NotEmpty(t, logs)
-		require.Less(t, len(mustSucceed(json.Marshal(logs))(t)), portalReplyBytes)
+		require.Less(t, len(mustSucceed(json.Marshal(logs))(t)), viemReplyBytes)
 		receivedCount += len(logs)
 	}
 	require.Empty(t, node.pollFilter(ids[0]))

@@ -50,9 +50,9 @@ const (
 	// maxFilterTopics is the number of topics of LOG4.
 	maxFilterTopics = 4
 	// A read of a cursor stays within these, and the next read continues. A client that discards a reply loses its changes,
-	// so the polls of one batch together stay below the smallest limit of a reply: the portal's 4 MiB. That of viem is 10 MiB.
+	// so the polls of one batch together stay below the 10 MiB that viem and the portal accept.
 	maxNotificationBytes  = 512 << 10
-	maxFilterChangesBytes = 3_500_000
+	maxFilterChangesBytes = 10_000_000
 	maxCursorReadTime     = readTimeout / 2
 
 	maxFeeHistoryBlocks      = 1024
