@@ -11,7 +11,6 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 )
 
@@ -126,24 +125,22 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 			}
 			return newTransactionJSON(included)
 		}
-		// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
-		pooled := api.server.config.Pool.GetPendingTransaction(hash)
-		location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
+		lookup, err := api.server.lookUpTransaction(chain, hash)
 		switch {
-		case errors.Is(chain.checkVisible(location.Height, isExecuted, err), errUnconfirmed):
-			return nil, errUnconfirmed
-		case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
+		case err != nil:
 			return nil, err
-		case !isExecuted && pooled == nil:
+		case errors.Is(chain.checkVisible(lookup.location.Height, lookup.isExecuted, nil), errUnconfirmed):
+			return nil, errUnconfirmed
+		case !lookup.isExecuted && lookup.pooled == nil:
 			return nil, errNullResult
-		case !isExecuted:
-			return newPendingTransactionJSON(pooled.Transaction, pooled.Sender)
+		case !lookup.isExecuted:
+			return newPendingTransactionJSON(lookup.pooled.Transaction, lookup.pooled.Sender)
 		}
-		included, err := chain.executed.GetTransaction(location)
+		included, err := chain.executed.GetTransaction(lookup.location)
 		if err != nil {
 			return nil, err
 		}
-		if location.Height > chain.latest {
+		if lookup.location.Height > chain.latest {
 			return newPendingTransactionJSON(included.Transaction, included.Sender)
 		}
 		return newTransactionJSON(included)

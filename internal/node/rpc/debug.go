@@ -22,7 +22,7 @@ type debugAPI struct{ server *Server }
 // TraceTransaction implements debug_traceTransaction.
 func (api debugAPI) TraceTransaction(ctx context.Context, hash common.Hash, config *tracer.Config) (json.RawMessage, error) {
 	return api.server.serveImmutable(ctx, func(ctx context.Context, chain snapshot) (any, error) {
-		location, err := chain.locateTransaction(hash)
+		location, err := api.server.locateTransaction(chain, hash)
 		if errors.Is(err, errNullResult) {
 			return nil, newError(codeRefused, "transaction not found")
 		} else if err != nil {

@@ -34,7 +34,7 @@ func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.R
 		if location, isFetched := fetched.FindTransaction(hash); isFetched {
 			return fetched.FindBlock(location.Height).ProveReceipt(location.Index)
 		}
-		location, err := chain.locateTransaction(hash)
+		location, err := api.server.locateTransaction(chain, hash)
 		if err != nil {
 			return nil, err
 		}
@@ -47,7 +47,7 @@ func (api pinAPI) GetRecertifiedReceiptProof(ctx context.Context, hash common.Ha
 	s := api.server
 	var location *execution.TransactionLocation
 	reply, err := s.serveImmutable(ctx, func(_ context.Context, chain snapshot) (any, error) {
-		found, err := chain.locateTransaction(hash)
+		found, err := s.locateTransaction(chain, hash)
 		if err == nil {
 			location = &found
 		}

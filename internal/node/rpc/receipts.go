@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -73,22 +71,20 @@ func (s *Server) findReceipt(chain snapshot, fetched peerblocks.Blocks, hash com
 		receipt, err = s.readReceipt(fetched.FindBlock(location.Height), location)
 		return receipt, false, err
 	}
-	// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
-	pooled := s.config.Pool.GetPendingTransaction(hash)
-	location, isExecuted, err := chain.executed.GetTransactionLocation(hash)
+	lookup, err := s.lookUpTransaction(chain, hash)
 	switch {
-	case err != nil && (pooled == nil || !errors.Is(err, gaps.ErrMissing)):
-		return nil, false, chain.checkVisible(location.Height, isExecuted, err)
-	case isExecuted && location.Height <= chain.latest:
-		receipt, err = s.readReceipt(nil, location)
+	case err != nil:
+		return nil, false, err
+	case lookup.isExecuted && lookup.location.Height <= chain.latest:
+		receipt, err = s.readReceipt(nil, lookup.location)
 		return receipt, false, err
-	case isExecuted || pooled == nil:
-		return nil, isExecuted, nil
+	case lookup.isExecuted || lookup.pooled == nil:
+		return nil, lookup.isExecuted, nil
 	case len(fetched) > 0: // The fetched blocks may fill a gap that the mempool sees.
 		return nil, true, nil
 	}
-	pendingNonce, err := s.config.Pool.GetPendingNonce(pooled.Sender)
-	return nil, pooled.Nonce() < pendingNonce, err
+	pendingNonce, err := s.config.Pool.GetPendingNonce(lookup.pooled.Sender)
+	return nil, lookup.pooled.Nonce() < pendingNonce, err
 }
 
 // readReceipt returns the receipt at location, which is in fetched or, if that is nil, in a certified block.

@@ -141,6 +141,8 @@ type Server struct {
 	confirmationWaiters, refusalWaiters, fetchedWaiters *semaphore.Weighted
 	// headNotifications has the encodings that all newHeads subscriptions share.
 	headNotifications *heightCache[json.RawMessage]
+	// absenceHeights has, for each transaction that was recently in the mempool, a height up to which no block has it.
+	absenceHeights *lru.Cache[common.Hash, protocol.Height]
 	// sendTimes has the time of each recent eth_sendRawTransaction.
 	sendTimes       *lru.Cache[common.Hash, time.Time]
 	lastBacklogTime atomic.Pointer[time.Time]
@@ -167,6 +169,7 @@ func New(config Config) (*Server, error) {
 		subscriptions:    fairshare.NewQuota(maxSubscriptions, 0),
 		filters:          newFilterTable(),
 		certifiedWaiters: newHeightWaiters(),
+		absenceHeights:   lru.NewCache[common.Hash, protocol.Height](maxAbsenceHeights),
 		sendTimes:        lru.NewCache[common.Hash, time.Time](maxSendTimes),
 		failure:          make(chan error, 1),
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/anchor"
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -99,11 +97,6 @@ func (s snapshot) getBlock(id pinapi.BlockID) (*execution.Block, error) {
 		return nil, err
 	}
 	return s.executed.GetBlock(height)
-}
-
-func (s snapshot) locateTransaction(hash common.Hash) (execution.TransactionLocation, error) {
-	location, found, err := s.executed.GetTransactionLocation(hash)
-	return location, s.checkVisible(location.Height, found, err)
 }
 
 // readRecords runs read on the reorg and anchor records of the latest block.
