@@ -1,4 +1,4 @@
-import { type Hex, sha256, toRlp } from "viem";
+import { type Hash, type Hex, sha256, toRlp } from "viem";
 
 import { buildCheckpointStatement, type Checkpoint, decodeHeader } from "./blocks.js";
 import { requireValid } from "./errors.js";
@@ -15,6 +15,8 @@ interface EpochEnd {
   item: RlpItem;
   payload: Hex;
   checkpoint: Checkpoint;
+  /** The verified hashes of the blocks that are 0, 1, 2 and more pages of headers below the last block. */
+  pageHashes: Hash[];
 }
 
 /** Returns the fields that a client needs from the payload that ends an epoch. */
@@ -75,7 +77,7 @@ export class EpochChain {
     validators.verifyCertificate(buildCheckpointStatement(checkpoint), readCertificate(fields[2]), validators.quorum);
     const changeStatement = { domain: "pinchain/network-change", body: last.changeHash };
     validators.verifyCertificate(changeStatement, last.changeCertificate, validators.quorum);
-    this.ends.push({ item, payload, checkpoint });
+    this.ends.push({ item, payload, checkpoint, pageHashes: [header.hash] });
     this.validatorSets.push(new ValidatorSet(this.genesis.hash, epoch + 1, last.publicKeys));
   }
 

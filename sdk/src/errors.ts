@@ -8,6 +8,11 @@ export class RetiredEpochError extends InvalidProofError {
   override name = "RetiredEpochError";
 }
 
+/** The node lacks the end of an epoch that a proof needs, as one that is catching up does. It is retryable. */
+export class MissingEpochError extends InvalidProofError {
+  override name = "MissingEpochError";
+}
+
 /** The node serves another network than that of the genesis file. */
 export class WrongNetworkError extends Error {
   override name = "WrongNetworkError";

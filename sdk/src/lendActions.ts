@@ -7,7 +7,7 @@ import { type Deployment, getDepositAddress } from "./deposits.js";
 import type { Genesis } from "./genesis.js";
 import type { Outpoint } from "./pinTypes.js";
 import { depositStates, findRefusal } from "./refusals.js";
-import { pollUntil, type WaitOptions } from "./rpc.js";
+import { getConnection, pollUntil, type WaitOptions } from "./wait.js";
 
 export const payoutStatuses = ["PENDING", "PAYABLE", "PAID", "UNPAYABLE", "UNPROVEN", "STOLEN"] as const;
 export type PayoutStatus = (typeof payoutStatuses)[number];
@@ -49,40 +49,42 @@ export function lendActions(genesis: Genesis, deployment: Deployment) {
     args: [computeOutputId(outpoint)] as const,
     blockNumber,
   });
+
+  async function getDeposit(client: Client, query: OutputQuery) {
+    const read = readContract(client, { ...buildQuery(query), functionName: "getDeposit" });
+    const deposit = await readOptional(read, "UnknownDeposit");
+    return deposit && { ...deposit, state: depositStates[deposit.state] };
+  }
+
+  async function getPayout(client: Client, query: OutputQuery) {
+    const payout = await readOptional(readContract(client, { ...buildQuery(query), functionName: "getPayout" }), "UnknownPayout");
+    return payout && { ...payout, status: payoutStatuses[payout.status] };
+  }
+
+  async function getPaidPayout(client: Client, outpoint: Outpoint) {
+    const payout = await getPayout(client, { outpoint });
+    if (payout?.status === "STOLEN" || payout?.status === "UNPROVEN") {
+      throw new PayoutFailedError(payout.deposit.outputId, payout.status);
+    }
+    return payout?.status === "PAID" ? payout : null;
+  }
+
   return (client: Client) => {
-    /** Returns null for an output that was never credited. */
-    async function getDeposit(query: OutputQuery) {
-      const read = readContract(client, { ...buildQuery(query), functionName: "getDeposit" });
-      const deposit = await readOptional(read, "UnknownDeposit");
-      return deposit && { ...deposit, state: depositStates[deposit.state] };
-    }
-
-    /** Returns null for an output that was not released, seized or migrated. */
-    async function getPayout(query: OutputQuery) {
-      const payout = await readOptional(
-        readContract(client, { ...buildQuery(query), functionName: "getPayout" }),
-        "UnknownPayout",
-      );
-      return payout && { ...payout, status: payoutStatuses[payout.status] };
-    }
-
+    // The first answer of several nodes would let any of them decide, so these waits keep the order of a fallback transport.
+    const nodes = [getConnection(client)];
     return {
-      getDeposit,
-      getPayout,
+      /** Returns null for an output that was never credited. */
+      getDeposit: (query: OutputQuery) => getDeposit(client, query),
+      /** Returns null for an output that was not released, seized or migrated. */
+      getPayout: (query: OutputQuery) => getPayout(client, query),
       getDepositAddress: (owner: { account: Address; keyVersion?: number }) =>
         getDepositAddress({ genesis, deployment, ...owner }),
       /** Waits until anyone has claimed the output. */
       waitForCredit: ({ outpoint, ...options }: { outpoint: Outpoint } & WaitOptions) =>
-        pollUntil(() => getDeposit({ outpoint }), options),
+        pollUntil(client, nodes, (nodeClient) => getDeposit(nodeClient, { outpoint }), options),
       /** Waits until the payout is PAID. Throws a PayoutFailedError if it is STOLEN or UNPROVEN. */
       waitForPayout: ({ outpoint, ...options }: { outpoint: Outpoint } & WaitOptions) =>
-        pollUntil(async () => {
-          const payout = await getPayout({ outpoint });
-          if (payout?.status === "STOLEN" || payout?.status === "UNPROVEN") {
-            throw new PayoutFailedError(payout.deposit.outputId, payout.status);
-          }
-          return payout?.status === "PAID" ? payout : null;
-        }, options),
+        pollUntil(client, nodes, (nodeClient) => getPaidPayout(nodeClient, outpoint), options),
     };
   };
 }

@@ -30,6 +30,8 @@ export type VerifiedLog = Omit<Log<bigint, number, false>, "logIndex"> & { logIn
 /** Every field is proven, or derived from proven data. */
 export interface VerifiedReceipt {
   transactionHash: Hash;
+  /** The signed transaction, whose hash is `transactionHash`. */
+  serializedTransaction: TransactionSerialized;
   transactionIndex: number;
   blockHash: Hash;
   blockNumber: bigint;
@@ -123,7 +125,8 @@ export async function extractReceipt(proof: ReceiptProof, header: Header, expect
   const receipt = findReceipt(index, "receipt");
   const precedingGas = index === 0 ? 0n : findReceipt(index - 1, "preceding receipt").cumulativeGasUsed;
   const { nonce, to, effectiveGasPrice } = decodeTransaction(encoding, header.baseFee);
-  const creator = to ? null : await recoverTransactionAddress({ serializedTransaction: encoding as TransactionSerialized });
+  const serializedTransaction = encoding as TransactionSerialized;
+  const creator = to ? null : await recoverTransactionAddress({ serializedTransaction });
   const location = {
     transactionHash,
     transactionIndex: index,
@@ -134,6 +137,7 @@ export async function extractReceipt(proof: ReceiptProof, header: Header, expect
   return {
     ...receipt,
     ...location,
+    serializedTransaction,
     logs: receipt.logs.map((log) => ({ ...log, ...location, logIndex: null, removed: false })),
     gasUsed: receipt.cumulativeGasUsed - precedingGas,
     effectiveGasPrice,

@@ -1,6 +1,7 @@
-import { BaseError, ContractFunctionRevertedError, decodeErrorResult, formatUnits, type Hex } from "viem";
+import { decodeErrorResult, formatUnits, type Hex } from "viem";
 
 import { dolmenLendAbi, loanTokenAbi } from "./abis.gen.js";
+import { findCause } from "./retry.js";
 
 export const tokenDecimals = 6;
 export const coinDecimals = 8;
@@ -68,6 +69,6 @@ export function decodeRefusal(data: Hex): Refusal | undefined {
 
 /** Returns the refusal in an error of viem's `readContract`, `simulateContract` or `writeContract`, if it has one. */
 export function findRefusal(error: unknown): Refusal | undefined {
-  const revert = error instanceof BaseError && error.walk((cause) => cause instanceof ContractFunctionRevertedError);
-  return revert instanceof ContractFunctionRevertedError && revert.raw ? decodeRefusal(revert.raw) : undefined;
+  const revert = findCause(error, ({ name }) => name === "ContractFunctionRevertedError");
+  return revert?.raw ? decodeRefusal(revert.raw as Hex) : undefined;
 }

@@ -21,15 +21,7 @@ export class Verifier {
   constructor(genesisText: string, checkpoint?: Hex | Uint8Array) {
     this.genesis = parseGenesis(genesisText);
     this.epochs = new EpochChain(this.genesis);
-    if (checkpoint !== undefined) {
-      const encoding = typeof checkpoint === "string" ? checkpoint.trim().toLowerCase() : bytesToHex(checkpoint);
-      const prefix = this.#buildCheckpointPrefix();
-      requireValid(
-        encoding.startsWith(prefix),
-        `the checkpoint does not start with format version 1 and genesis hash ${this.genesis.hash}`,
-      );
-      this.epochs.appendEncodedEnds(`0x${encoding.slice(prefix.length)}`);
-    }
+    if (checkpoint !== undefined) this.importCheckpoint(checkpoint);
     this.#checkpointEpoch = this.epoch;
   }
 
@@ -41,6 +33,17 @@ export class Verifier {
   /** Returns the verified epochs. Store the result, and pass it to the next verifier. */
   exportCheckpoint(): Hex {
     return concat([this.#buildCheckpointPrefix(), this.epochs.encodeEnds()]);
+  }
+
+  /** @internal Verifies the epochs of `checkpoint`, and adds those that are new. */
+  importCheckpoint(checkpoint: string | Uint8Array): void {
+    const encoding = typeof checkpoint === "string" ? checkpoint.trim().toLowerCase() : bytesToHex(checkpoint);
+    const prefix = this.#buildCheckpointPrefix();
+    requireValid(
+      encoding.startsWith(prefix),
+      `the checkpoint does not start with format version 1 and genesis hash ${this.genesis.hash}`,
+    );
+    this.epochs.appendEncodedEnds(`0x${encoding.slice(prefix.length)}`);
   }
 
   /** Verifies a proof offline. It must contain the ends of the epochs that this verifier lacks. */

@@ -33,7 +33,7 @@ function waitForPayout(...replies: (PayoutStatus | number)[]) {
 }
 
 it("waits for a payout through a reorg and retryable errors", async () => {
-  assert.equal((await waitForPayout("PENDING", -32002, "UNPAYABLE", -32005, "PAYABLE", "PAID")).status, "PAID");
+  assert.equal((await waitForPayout("PENDING", -32002, "UNPAYABLE", -32005, -32603, "PAYABLE", "PAID")).status, "PAID");
 });
 
 it("ends the wait for a stolen or unproven payout, and at a final error", async () => {

@@ -6,7 +6,20 @@ import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { it } from "node:test";
-import { createClient, custom, getAddress, type Hash, type Hex, type RpcTransactionReceipt, zeroAddress, zeroHash } from "viem";
+import { setTimeout } from "node:timers/promises";
+import {
+  createClient,
+  custom,
+  fallback,
+  getAddress,
+  type Hash,
+  type Hex,
+  keccak256,
+  type RpcTransactionReceipt,
+  type Transport,
+  zeroAddress,
+  zeroHash,
+} from "viem";
 
 import { InvalidProofError, parseGenesis, receiptActions, RetiredEpochError, Verifier, WrongNetworkError } from "../src/index.js";
 
@@ -43,22 +56,35 @@ const findVector = (name: string) => vectors.find((vector) => vector.Name.endsWi
 const createVerifier = (vector: Vector, checkpoint = vector.Checkpoint) =>
   new Verifier(JSON.stringify(vector.Genesis), checkpoint);
 
-function connectToNode(
-  vector: Vector,
-  verifier = createVerifier(vector),
-  status = { genesisHash: vector.GenesisHash, epoch: 0 },
-) {
-  const handlers: Record<string, (...params: number[]) => unknown> = {
-    pin_getStatus: () => status,
+type Handlers = Record<string, (...params: number[]) => unknown>;
+
+function createTransport(vector: Vector, overrides: Handlers = {}) {
+  const handlers: Handlers = {
+    pin_getStatus: () => ({ genesisHash: vector.GenesisHash, epoch: 0 }),
     pin_getReceiptProof: () => vector.Proof,
     pin_getRecertifiedReceiptProof: () => vector.RecertifiedProof,
     pin_getEpochProofs: (epoch, count) => vector.EpochEnds?.slice(epoch, epoch + count) ?? [],
     pin_getHeaders: (height, count) =>
       Array.from({ length: count }, (_, offset) => vector.HeaderByHeight?.[height + offset]).filter(Boolean),
+    ...overrides,
   };
   const request = ({ method, params }: { method: string; params: number[] }) => Promise.resolve(handlers[method](...params));
-  return createClient({ transport: custom({ request }) }).extend(receiptActions(verifier));
+  return custom({ request }, { retryCount: 0 });
 }
+
+// The vectors have different histories for one genesis file, so they must not share a store.
+const createReceiptClient = (transport: Transport, verifier: Verifier) =>
+  createClient({ transport }).extend(receiptActions(verifier, { checkpointStore: null }));
+
+function connectToNode(
+  vector: Vector,
+  verifier = createVerifier(vector),
+  status = { genesisHash: vector.GenesisHash, epoch: 0 },
+) {
+  return createReceiptClient(createTransport(vector, { pin_getStatus: () => status }), verifier);
+}
+
+const rejectWithCode = (code: number) => Promise.reject(Object.assign(new Error(`error ${code}`), { code }));
 
 it("has vectors of both verdicts", () => {
   assert(vectors.filter((vector) => vector.Receipt).length >= 13);
@@ -83,7 +109,9 @@ for (const vector of vectors) {
       blockNumber: BigInt(expected.blockNumber),
       blockTimestamp: 1_700_000_007n,
     };
-    assert.deepEqual(await result, {
+    const { serializedTransaction, ...receipt } = (await result) ?? assert.fail("no receipt");
+    assert.equal(keccak256(serializedTransaction), expected.transactionHash);
+    assert.deepEqual(receipt, {
       ...location,
       status: expected.status === "0x1" ? "success" : "reverted",
       gasUsed: BigInt(expected.gasUsed),
@@ -113,6 +141,93 @@ it("refuses retired keys once a node has reported the next epoch, also after a r
   await assert.rejects(staleNode.getVerifiedReceipt({ hash }), RetiredEpochError);
   assert.equal(verifier.exportCheckpoint(), findVector("retired_keys_within_their_epoch").Checkpoint);
   await assert.rejects(createVerifier(vector, verifier.exportCheckpoint()).verifyReceipt(hash, vector.Proof), RetiredEpochError);
+});
+
+it("remembers an ended epoch in the next run by default", async (test) => {
+  process.env.XDG_STATE_HOME = mkdtempSync(join(tmpdir(), "pinchain-state-"));
+  test.after(() => rmSync(process.env.XDG_STATE_HOME!, { recursive: true }));
+  const startRun = (vector: Vector, overrides?: Handlers) =>
+    createClient({ transport: createTransport(vector, overrides) }).extend(
+      receiptActions(new Verifier(JSON.stringify(vector.Genesis))),
+    );
+  const forged = findVector("retired_keys_within_their_epoch");
+  assert(await startRun(forged).getVerifiedReceipt({ hash: forged.TransactionHash }));
+  await startRun(findVector("two_changes"), {
+    pin_getStatus: () => ({ genesisHash: forged.GenesisHash, epoch: 1 }),
+  }).syncEpochs();
+  await assert.rejects(startRun(forged).getVerifiedReceipt({ hash: forged.TransactionHash }), RetiredEpochError);
+});
+
+it("continues an interrupted download of headers", async () => {
+  const vector = findVector("old_receipt_with_headers");
+  const counts: number[] = [];
+  const getHeaders = (height: number, count: number) =>
+    counts.push(count) === 2
+      ? rejectWithCode(-32002)
+      : Array.from({ length: count }, (_, offset) => vector.HeaderByHeight?.[height + offset]);
+  const client = createReceiptClient(createTransport(vector, { pin_getHeaders: getHeaders }), createVerifier(vector));
+  await client.waitForVerifiedReceipt({ hash: vector.TransactionHash, pollingInterval: 0 });
+  assert.deepEqual(counts, [1000, 200, 200]);
+});
+
+it("waits for a receipt while a pruning node does not know the transaction, or a node lacks the end of an epoch", async () => {
+  const vector = findVector("two_changes");
+  let [proofCount, endCount] = [0, 0];
+  const transport = createTransport(vector, {
+    pin_getReceiptProof: () => (++proofCount === 1 ? rejectWithCode(4444) : vector.Proof),
+    pin_getEpochProofs: (epoch) => (++endCount === 1 ? [] : [vector.EpochEnds?.[epoch]]),
+  });
+  await createReceiptClient(transport, createVerifier(vector)).waitForVerifiedReceipt({
+    hash: vector.TransactionHash,
+    pollingInterval: 0,
+  });
+  assert.equal(proofCount, 3);
+});
+
+const faultyNodes: Record<string, Handlers> = {
+  "has missed an epoch": { pin_getReceiptProof: () => rejectWithCode(-32002), pin_getEpochProofs: () => [] },
+  "withholds the receipt": { pin_getReceiptProof: () => null },
+  "forges a proof": { pin_getReceiptProof: () => "AAAA" },
+  "never answers": { pin_getStatus: () => new Promise(() => undefined) },
+};
+for (const [fault, overrides] of Object.entries(faultyNodes)) {
+  it(`gets the receipt from the second node of a fallback transport if the first ${fault}`, async () => {
+    const vector = findVector("two_changes");
+    const client = createReceiptClient(
+      fallback([createTransport(vector, overrides), createTransport(vector)]),
+      createVerifier(vector),
+    );
+    assert.equal((await client.waitForVerifiedReceipt({ hash: vector.TransactionHash })).transactionHash, vector.TransactionHash);
+  });
+}
+
+it("ends a wait once most nodes have failed finally", async () => {
+  const vector = findVector("two_changes");
+  const nodes = ["forges a proof", "forges a proof", "never answers"].map((fault) => createTransport(vector, faultyNodes[fault]));
+  const client = createReceiptClient(fallback(nodes), createVerifier(vector));
+  await assert.rejects(client.waitForVerifiedReceipt({ hash: vector.TransactionHash }), InvalidProofError);
+});
+
+it("ends a wait at its signal during a request or a sleep, and sends nothing afterward", async () => {
+  const vector = findVector("two_changes");
+  for (const createReply of [() => new Promise(() => undefined), () => null, () => rejectWithCode(-32005)]) {
+    const [controller, reason] = [new AbortController(), new Error("aborted by the caller")];
+    let sendCount = 0;
+    const send = () => {
+      sendCount++;
+      setImmediate(() => controller.abort(reason));
+      return createReply();
+    };
+    const transport = createTransport(vector, { pin_sendRawTransactionWithProof: send });
+    const client = createReceiptClient(
+      (options) => custom(transport(options), { retryDelay: 20 })(options),
+      createVerifier(vector),
+    );
+    const options = { signal: controller.signal, pollingInterval: 3_600_000 };
+    await assert.rejects(client.sendRawTransactionVerified({ serializedTransaction: "0x00", ...options }), reason);
+    await setTimeout(100);
+    assert.equal(sendCount, 1);
+  }
 });
 
 it("refuses a node or a checkpoint of another network", async () => {

@@ -1,0 +1,55 @@
+// The one place that classifies errors. It uses no instanceof, because the application's viem may be another copy
+// than the SDK's: `require` loads its CommonJS build.
+
+/** The fields by which an error or one of its causes is classified. */
+export interface ErrorFields {
+  name?: string;
+  /** Every error of viem has it. */
+  shortMessage?: string;
+  details?: string;
+  code?: unknown;
+  status?: number;
+  type?: string;
+  raw?: unknown;
+  cause?: unknown;
+}
+
+/** No receipt yet, not ready, syncing, overloaded, and a local failure of the node. */
+const retryableCodes: unknown[] = [4, 5, -32002, -32005, -32603];
+const prunedHistoryCode = 4444;
+const connectionErrorNames: unknown[] = ["TimeoutError", "WebSocketRequestError", "SocketClosedError"];
+
+/** Returns the first of `error` and its nested causes that satisfies `isMatch`. */
+export function findCause(error: unknown, isMatch: (cause: ErrorFields) => boolean): ErrorFields | undefined {
+  const visited = new Set<unknown>();
+  for (let cause = error; cause && typeof cause === "object" && !visited.has(cause); cause = (cause as ErrorFields).cause) {
+    if (isMatch(cause)) return cause;
+    visited.add(cause);
+  }
+  return undefined;
+}
+
+function isTemporary({ name, shortMessage, code, status, cause }: ErrorFields): boolean {
+  if (name === "MissingEpochError") return true;
+  // This excludes the TimeoutError of an expired AbortSignal.
+  if (shortMessage === undefined) return false;
+  if (status !== undefined && (status === 408 || status === 429 || status >= 500)) return true;
+  // viem passes on the error event of a WebSocket as the cause of an UnknownRpcError.
+  const isSocketEvent = (cause as ErrorFields | undefined)?.type === "error";
+  const isUnreachable = name === "HttpRequestError" && status === undefined;
+  return isSocketEvent || isUnreachable || connectionErrorNames.includes(name) || retryableCodes.includes(code);
+}
+
+/** Reports whether the same request may succeed later. */
+export function isRetryable(error: unknown): boolean {
+  return findCause(error, isTemporary) !== undefined;
+}
+
+/** Reports whether a node has deleted the blocks that could hold the answer. */
+export function isPruned(error: unknown): boolean {
+  return findCause(error, ({ code }) => code === prunedHistoryCode) !== undefined;
+}
+
+export function isRequestTimeout(error: unknown): boolean {
+  return findCause(error, ({ name, shortMessage }) => name === "TimeoutError" && shortMessage !== undefined) !== undefined;
+}
