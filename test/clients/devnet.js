@@ -8,7 +8,7 @@ import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const executable = fileURLToPath(new URL("../../bin/pinchain", import.meta.url));
+export const executable = fileURLToPath(new URL("../../bin/pinchain", import.meta.url));
 
 /**
  * Starts bin/pinchain's devnet on free ports, in the subdirectory "devnet" of a new temporary `workingDirectory`.

@@ -5,15 +5,13 @@ import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { delimiter, join } from "node:path";
 import { after } from "node:test";
-import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Hex } from "viem";
 
 import { startDevnet } from "./devnet.js";
+import { pollingInterval, waitTimeoutMs, waitUntil } from "./wait.js";
 
-/** Only ends a stuck test. No test asserts speed. */
-const waitTimeoutMs = 300_000;
-export const pollingInterval = 100;
+export { pollingInterval, waitUntil };
 export const chainId = 1337;
 export const precompileAddress = "0x0000000000000000000000000000000000000b7c";
 export const checkoutDirectory = join(import.meta.dirname, "../..");
@@ -62,15 +60,6 @@ export const registerSignatures = [
 
 export const anchorAcceptedSignature =
   "event AnchorAccepted(uint64 indexed localHeight, bytes32 blockHash, bytes32 txid, uint32 vout, uint32 externalHeight)";
-
-/** Returns the first truthy result of `getValue`. */
-export async function waitUntil<Value>(getValue: () => Value | Promise<Value>): Promise<NonNullable<Value>> {
-  for (const deadline = Date.now() + waitTimeoutMs; Date.now() < deadline; await setTimeout(pollingInterval)) {
-    const value = await getValue();
-    if (value) return value;
-  }
-  assert.fail(`no truthy result in ${waitTimeoutMs} ms from ${getValue.toString()}`);
-}
 
 /** Calls a JSON-RPC method without any of the clients under test. */
 export async function callMethod<Result>(method: string, ...params: unknown[]): Promise<Result> {

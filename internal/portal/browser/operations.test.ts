@@ -2,11 +2,13 @@
 
 import assert from "node:assert/strict";
 import { it } from "node:test";
-import type { WalletClient } from "viem";
+import { dolmenLendAbi, loanTokenAbi } from "@pinchain/sdk";
+import { decodeFunctionData, type Hex, zeroAddress } from "viem";
 
 import { Operations } from "../web/operations.js";
 import type { Session } from "../web/session.js";
 import type { Snapshot } from "../web/snapshot.js";
+import type { TransactionTracker } from "../web/transactions.js";
 
 interface Call {
   functionName: string;
@@ -18,25 +20,35 @@ async function listRepaymentCalls(canReplaceAllowance: boolean): Promise<string[
   const sentCalls: string[] = [];
   let allowance = 1n;
   const client = {
-    chain: { id: 1337 },
     readContract: () => Promise.resolve(allowance),
     estimateContractGas: ({ functionName, args }: Call) =>
       functionName === "approve" && !canReplaceAllowance && allowance > 0n && args[1] > 0n
         ? Promise.reject(new Error("the allowance is not zero"))
         : Promise.resolve(50_000n),
-    waitForVerifiedReceipt: () => Promise.resolve({ status: "success" }),
   };
-  const wallet = {
-    getChainId: () => Promise.resolve(client.chain.id),
-    writeContract: ({ functionName, args }: Call) => {
+  const tracker = {
+    selectChain: () => Promise.resolve(),
+    submitTransaction: (_: string, { data }: { data: Hex }) => {
+      const { functionName, args } = decodeFunctionData({ abi: [...loanTokenAbi, ...dolmenLendAbi], data }) as unknown as Call;
       if (functionName === "approve") allowance = args[1];
       sentCalls.push(`${functionName} ${args[1]}`);
-      return Promise.resolve("0x");
+      return Promise.resolve({});
     },
-  };
-  const session = { client, token: {}, lend: {}, storeCheckpoint: () => undefined } as unknown as Session;
-  const snapshot = { position: { debt: 1000n }, balance: 1000n, gasBalance: 1n } as Snapshot;
-  await new Operations(session, wallet as unknown as WalletClient, snapshot, () => undefined).repayDebt(100n);
+    waitForOutcome: () => Promise.resolve({ tone: "good" }),
+  } as unknown as TransactionTracker;
+  const session = {
+    client,
+    token: { abi: loanTokenAbi },
+    lend: { abi: dolmenLendAbi, address: zeroAddress },
+  } as unknown as Session;
+  const snapshot = {
+    account: zeroAddress,
+    position: { debt: 1000n },
+    interestRateBps: 500,
+    balance: 1000n,
+    gasBalance: 1n,
+  } as unknown as Snapshot;
+  await new Operations(session, tracker, snapshot, "Repayment", () => undefined).repayDebt(100n);
   return sentCalls;
 }
 

@@ -8,6 +8,7 @@ import { createPublicClient, http } from "viem";
 
 import { startDevnet } from "../../../test/clients/devnet.js";
 import { launchBrowser, saveScreenshot, visitPage, waitForElement } from "../../node/dashboard/browser/harness.js";
+import { clickButton, requireOutcome, submitAmount, waitForFigure, waitForOutcome } from "./page.js";
 import { TestWallet } from "./wallet.js";
 
 const payoutAddress = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
@@ -24,24 +25,7 @@ await devnet.runCommand("sim", "set", "--paused", "--fork-rate", "0", "--transac
 await devnet.runCommand("lend", "configure", "--max-pin-age", "1h");
 
 const mineBlocks = (count: number) => devnet.runCommand("sim", "mine", String(count));
-const clickButton = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).first().click();
-const waitForFigure = (page: Page, name: string, text: string) =>
-  waitForElement(page, `[data-figure="${name}"] .value`, new RegExp(`^${text}`));
 const selectDeposit = (outpoint: string) => `[data-outpoint="${outpoint}"]`;
-
-/** Clicks `buttonName`, and requires that the operation ends with the `expected` text. */
-async function requireOutcome(page: Page, buttonName: string, expected: RegExp) {
-  await clickButton(page, buttonName);
-  await waitForElement(page, "#outcome button");
-  assert.match(await page.innerText("#outcome"), expected);
-  await clickButton(page, "Close");
-}
-
-async function submitAmount(page: Page, mode: string, amount: string, expected: RegExp) {
-  await clickButton(page, mode);
-  await page.getByLabel("Amount in DUSD").fill(amount);
-  await requireOutcome(page, `${mode} DUSD`, expected);
-}
 
 async function submitWithdrawal(page: Page, address: string, value: string, expected: RegExp) {
   await page.getByLabel("Payout address").fill(address);
@@ -86,7 +70,7 @@ it("takes a new account without gas from its deposit through a deep reorg to its
     // The first deposit brings the registration and gas, without a transaction of the wallet.
     const first = await devnet.runCommand("sim", "pay", address, "1");
     await mineBlocks(pinLag + 2);
-    await waitForElement(page, selectDeposit(first), "2 of 6 confirmations");
+    await waitForElement(page, selectDeposit(first), "5 of 9 confirmations");
     await mineBlocks(4);
     await requireOutcome(page, "Claim", /Claim complete[^]*verified the receipt/);
     await waitForFigure(page, "Collateral", "1 BTC");
@@ -102,18 +86,23 @@ it("takes a new account without gas from its deposit through a deep reorg to its
     await submitAmount(page, "Borrow", "1,000", /Enter an amount with digits/);
     await submitAmount(page, "Borrow", "52501", /52501 DUSD would exceed the limit of 52500 DUSD/);
     wallet.nextError = { code: -32603, message: markup };
-    await submitAmount(page, "Borrow", "100", new RegExp(markup));
+    await submitAmount(page, "Borrow", "100", new RegExp(`outcome unknown[^]*${markup}`), false);
     assert.equal(wallet.sentCount, 0);
+    await clickButton(page, "Cancel the transaction");
+    await waitForOutcome(page, /Loan canceled/);
     await submitAmount(page, "Borrow", " 45000 ", /Loan complete/);
     await waitForFigure(page, "Debt", "45,000.0");
     await waitForFigure(page, "Health", "1.33");
     await waitForFigure(page, "Liquidation price", "37,500.0");
     await waitForElement(page, "#position .badge", "Healthy");
+    await page.locator(selectDeposit(second)).getByRole("button", { name: "Withdraw" }).click();
+    await waitForElement(page, selectDeposit(second), /Repay 10,000\.\d\d DUSD first/);
+    await clickButton(page, "Cancel");
 
     // A reorg removes the credited second deposit, and an unconfirmed third one.
     const third = await devnet.runCommand("sim", "pay", address, "0.25");
     await mineBlocks(pinLag + 3);
-    await waitForElement(page, selectDeposit(third), "3 of 6 confirmations");
+    await waitForElement(page, selectDeposit(third), "6 of 9 confirmations");
     await saveScreenshot(page, "portal");
     await devnet.runCommand("sim", "reorg", String(2 * pinLag + 9), "--drop");
     await waitForElement(page, ".notice", "Deep reorg on the external chain");
@@ -135,21 +124,25 @@ it("takes a new account without gas from its deposit through a deep reorg to its
     await submitAmount(page, "Repay", "50000", /takes 45000\.\d+ DUSD, and the account holds 45000 DUSD/);
     await devnet.runCommand("lend", "mint", "10", wallet.account.address);
     await waitForElement(page, "#balances", "45,010.00 DUSD");
-    await clickButton(page, "Max");
-    await requireOutcome(page, "Repay DUSD", /Repayment complete/);
+    await submitAmount(page, "Repay", await page.innerText('[data-figure="Debt"] .value'), /Repayment complete/);
     await waitForElement(page, "#position .badge", "No loan");
 
-    await submitWithdrawal(page, payoutAddress, "1", /Withdrawal order complete/);
+    await submitWithdrawal(page, `bitcoin:${payoutAddress}`, "1", /Withdrawal order complete/);
     await waitForElement(page, selectDeposit(first), `Payout pendingTo ${payoutAddress}`);
     await mineUntil(page, selectDeposit(first), "Paid out");
-    assert.equal((await node.getScriptBalance({ script: payoutAddress })).outputCount, 1);
+    const { outputs } = await node.listOutputs({ script: payoutAddress });
+    assert.equal(outputs.length, 1);
+    await waitForElement(page, selectDeposit(first), `It receives ${outputs[0].value / 1e8} BTC after the external fee`);
+    await waitForElement(page, `[data-payment="${outputs[0].txid.slice(2)}"]`);
+    await saveScreenshot(page, "phone-paid");
     await page.reload();
     await waitForElement(page, selectDeposit(first), "Paid out");
     await waitForFigure(page, "Collateral", "0 BTC");
     await requireNoHorizontalScroll(page);
 
-    await wallet.switchToNewAccount(page);
+    await wallet.switchAccount(page);
     await waitForElement(page, "main", "No deposit yet");
+    assert.doesNotMatch(await page.innerText("main"), /Deep reorg/);
     assert.notEqual(await page.innerText("#deposit-address"), address);
   }),
 );
@@ -159,9 +152,14 @@ it("gives gas after another account's claim, returns a small output, and hides a
     const wallet = new TestWallet();
     const address = await connectWallet(page, wallet);
     const small = await devnet.runCommand("sim", "pay", address, "0.00005");
-    await devnet.runCommand("sim", "pay", address, "0.0005");
+    const belowGrant = await devnet.runCommand("sim", "pay", address, "0.0005");
+    const dust = await devnet.runCommand("sim", "pay", address, "0.000006");
+    await waitForElement(page, "main", "Send at least 0.001 BTC");
     await mineBlocks(pinLag + 6);
-    await requireOutcome(page, "Claim", /Starter gas needs 0.001 BTC of collateral, and the account would have 0.0005 BTC/);
+    await waitForElement(page, selectDeposit(belowGrant), /Needs gas.*one deposit of 0.001 BTC or more/);
+    await waitForElement(page, selectDeposit(dust), "no withdrawal below 0.00001 BTC");
+    for (const outpoint of [belowGrant, dust]) assert.equal(await page.locator(`${selectDeposit(outpoint)} button`).count(), 0);
+    await saveScreenshot(page, "small-deposits");
     await clickButton(page, "Withdraw");
     await submitWithdrawal(page, payoutAddress, "0.00005", /too few native tokens/);
 
@@ -174,6 +172,21 @@ it("gives gas after another account's claim, returns a small output, and hides a
     await requireOutcome(page, "Get starter gas", /Starter gas complete/);
     await submitWithdrawal(page, payoutAddress, "0.00005", /Withdrawal order complete/);
     await waitForElement(page, selectDeposit(small), "Payout pending");
+
+    // The displayed maximum is accepted, and a liquidation of the whole debt stays visible.
+    await page.locator(selectDeposit(belowGrant)).getByRole("button", { name: "Withdraw" }).click();
+    await submitAmount(page, "Borrow", "1,000.00 DUSD", /Loan complete/);
+    await waitForElement(page, selectDeposit(belowGrant), "The liquidation price becomes 12,500.0");
+    await submitAmount(page, "Borrow", /Up to (\S+ DUSD)/.exec(await page.innerText("#loan"))![1], /Loan complete/);
+    await devnet.runCommand("lend", "price", "40000");
+    await devnet.runCommand("lend", "mint", "5000", "0");
+    await devnet.runCommand("lend", "liquidate", large, payoutAddress);
+    await waitForElement(page, "#position .badge", "Liquidated");
+    await devnet.runCommand("lend", "configure", "--max-pin-age", "1s");
+    await waitForElement(page, ".notice", "The network sees no new external blocks");
+    await saveScreenshot(page, "liquidated");
+    await clickButton(page, "Dismiss");
+    await waitForElement(page, "#position .badge", "No loan");
 
     await devnet.runCommand("lend", "pause");
     await waitForElement(page, ".notice", "Lending is paused");

@@ -1,6 +1,7 @@
 import type { Page } from "playwright-core";
-import { createWalletClient, type Hex, http, numberToHex } from "viem";
+import { type BaseError, createWalletClient, type Hex, http, numberToHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { localhost } from "viem/chains";
 
 interface Request {
   method: string;
@@ -24,6 +25,8 @@ export class TestWallet {
   /** If set, the next request to connect or to send fails with it. */
   nextError?: { code: number; message: string };
   sentCount = 0;
+  /** If set, it runs between the signature of a transaction and its broadcast. */
+  beforeBroadcast?: () => Promise<void>;
   private isConnected = false;
   private chainId = numberToHex(1);
   private readonly urlByChainId = new Map<Hex, string>();
@@ -34,8 +37,8 @@ export class TestWallet {
     await page.reload();
   }
 
-  async switchToNewAccount(page: Page): Promise<void> {
-    this.account = privateKeyToAccount(generatePrivateKey());
+  async switchAccount(page: Page, account = privateKeyToAccount(generatePrivateKey())): Promise<void> {
+    this.account = account;
     await page.evaluate(`window.ethereum.listeners.accountsChanged(["${this.account.address}"])`);
   }
 
@@ -64,7 +67,20 @@ export class TestWallet {
         const transport = http(this.urlByChainId.get(this.chainId), { timeout: 0, retryCount: 8 });
         const client = createWalletClient({ account: this.account, transport });
         this.sentCount++;
-        return { result: await client.sendTransaction({ chain: null, to, data, gas: BigInt(gas) }) };
+        try {
+          // Like most wallets, it chooses the nonce and the fees itself.
+          const request = await client.prepareTransactionRequest({ chain: localhost, to, data, gas: BigInt(gas) });
+          const serializedTransaction = await client.signTransaction(request);
+          await this.beforeBroadcast?.();
+          return {
+            result: await client.request(
+              { method: "eth_sendRawTransaction", params: [serializedTransaction] },
+              { retryCount: 0 },
+            ),
+          };
+        } catch (error) {
+          return { error: { code: -32603, message: (error as BaseError).shortMessage } };
+        }
       }
       default:
         return { error: { code: 4200, message: `${method} is not supported` } };

@@ -1,39 +1,35 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useErrorBoundary, useRef, useState } from "preact/hooks";
 import type { Address, WalletClient } from "viem";
 
 import { DepositAddress } from "./DepositAddress.js";
 import { DepositList } from "./DepositList.js";
 import { describeError } from "./errors.js";
 import { Loan } from "./Loan.js";
+import { OperationStatus, useOperations } from "./OperationStatus.js";
 import { type OperationRunner, Operations } from "./operations.js";
 import { Position } from "./Position.js";
 import type { Session } from "./session.js";
 import { readSnapshot, type Snapshot } from "./snapshot.js";
-import { Warnings } from "./Warnings.js";
-import { Notice, type Tone } from "./widgets.js";
+import { useLiquidations, Warnings } from "./Warnings.js";
+import { Notice } from "./widgets.js";
 
 const refreshIntervalMs = 1000;
 /** After this time without an answer, the page says that its figures may be old. */
 const slowRefreshMs = 15_000;
 
-interface Outcome {
-  tone: Tone;
-  title: string;
-  text: string;
-}
-
 /** Polls the account's state while the page is visible. */
 function useSnapshot(session: Session, account: Address) {
   const [snapshot, setSnapshot] = useState<Snapshot>();
   const [problem, setProblem] = useState("");
-  const latestHeight = useRef(0);
+  const refreshes = useRef({ startedCount: 0, shownIndex: 0 }).current;
   const refreshSnapshot = async () => {
+    const index = ++refreshes.startedCount;
     const timer = setTimeout(() => setProblem("The network answers slowly."), slowRefreshMs);
     try {
       const next = await readSnapshot(session, account);
-      // The refresh after an operation can overtake a periodic one.
-      if (next.localHeight >= latestHeight.current) setSnapshot(next);
-      latestHeight.current = Math.max(latestHeight.current, next.localHeight);
+      // The refresh after an operation can overtake a periodic one. Heights would let one false reply freeze the page.
+      if (index > refreshes.shownIndex) setSnapshot(next);
+      refreshes.shownIndex = Math.max(refreshes.shownIndex, index);
       setProblem("");
     } catch (error) {
       setProblem(describeError(error));
@@ -56,55 +52,44 @@ function useSnapshot(session: Session, account: Address) {
 /** Its parent must give each account its own instance. */
 export function AccountPage({ session, wallet, account }: { session: Session; wallet: WalletClient; account: Address }) {
   const { snapshot, problem, refreshSnapshot } = useSnapshot(session, account);
-  const [outcome, setOutcome] = useState<Outcome>();
-  const problemNotice = problem && (
-    <Notice tone="danger" title={snapshot ? "These figures may be out of date" : "Your position cannot be read"}>
-      {problem}
+  const operation = useOperations(session, wallet, account, refreshSnapshot);
+  const liquidations = useLiquidations(session, account, snapshot);
+  // A node can send values that the page cannot display. The next snapshot may be valid.
+  const [renderError, resetRenderError] = useErrorBoundary() as [unknown, () => void];
+  useEffect(resetRenderError, [snapshot]);
+  const isReadable = snapshot && !renderError;
+  const problemText = renderError ? "The node sent invalid data." : problem;
+  const problemNotice = problemText && (
+    <Notice tone="danger" title={isReadable ? "These figures may be out of date" : "Your position cannot be read"}>
+      {problemText}
     </Notice>
   );
-  if (!snapshot) return <main>{problemNotice || <p class="card hint">Reading your position…</p>}</main>;
+  if (!isReadable) {
+    return (
+      <main>
+        {problemNotice || <p class="card hint">Reading your position…</p>}
+        <OperationStatus {...operation} />
+      </main>
+    );
+  }
 
-  const isBusy = outcome?.tone === "info";
-  const runOperation: OperationRunner = async (title, operate) => {
-    const reportProgress = (text: string) => setOutcome({ tone: "info", title, text });
-    reportProgress("Checking with the contract.");
-    try {
-      const receipt = await operate(new Operations(session, wallet, snapshot, reportProgress));
-      await refreshSnapshot();
-      setOutcome({
-        tone: "good",
-        title: `${title} complete`,
-        text: `Final in block ${receipt.blockNumber}. This browser verified the receipt.`,
-      });
-      return true;
-    } catch (error) {
-      setOutcome({ tone: "danger", title: `${title} not completed`, text: describeError(error) });
-      return false;
-    }
-  };
-  const props = { session, snapshot, runOperation, isBusy };
+  const runOperation: OperationRunner = (title, operate) =>
+    operation.runTask(title, (reportProgress) =>
+      operate(new Operations(session, operation.tracker, snapshot, title, reportProgress)),
+    );
+  const props = { session, snapshot, runOperation, isBusy: operation.isBusy };
   return (
     <>
       <main>
         {problemNotice}
-        <Warnings {...props} />
-        <Position snapshot={snapshot} />
+        <Warnings {...props} {...liquidations} />
+        <Position snapshot={snapshot} isLiquidated={liquidations.seizedDeposits.length > 0} />
         <div class="columns">
           <DepositAddress {...props} />
-          <Loan {...props} />
+          <Loan {...props} isOutcomeUnknown={operation.unknownRecord !== undefined} />
         </div>
         <DepositList {...props} />
-        <div id="outcome" aria-live="polite">
-          {outcome && (
-            <div class={`notice row ${outcome.tone}`}>
-              <div>
-                <strong>{outcome.title}</strong>
-                {outcome.text}
-              </div>
-              {!isBusy && <button onClick={() => setOutcome(undefined)}>Close</button>}
-            </div>
-          )}
-        </div>
+        <OperationStatus {...operation} />
       </main>
       <footer>
         <span>

@@ -1,13 +1,37 @@
 import { useState } from "preact/hooks";
 
-import { formatCoins, shortenHex } from "./amounts.js";
+import {
+  computeLiquidationPrice,
+  computeQuoteInterest,
+  convertToTokens,
+  formatCoins,
+  formatTokens,
+  shortenHex,
+} from "./amounts.js";
 import type { Deposit } from "./deposits.js";
 import { describeDeposit } from "./depositStatus.js";
 import type { ViewProps } from "./operations.js";
+import type { Snapshot } from "./snapshot.js";
 
 type RowProps = ViewProps & { deposit: Deposit };
 
-function WithdrawalForm({ deposit, runOperation, isBusy }: RowProps) {
+/** Returns the effect of the withdrawal on the loan, or an empty string if it has none. */
+function previewWithdrawal(deposit: Deposit, snapshot: Snapshot): string {
+  const { position, parameters, price } = snapshot;
+  const isCollateral = position.deposits.some(({ outputId, spendable }) => outputId === deposit.id && spendable);
+  const collateral = position.collateral - (isCollateral ? BigInt(deposit.value) : 0n);
+  const limit = convertToTokens(collateral, price, parameters.loanToValueBps);
+  if (position.debt > limit) {
+    const repayment = position.debt - limit + (limit > 0n ? computeQuoteInterest(snapshot) : 0n);
+    const [debtText, repaymentText] = [position.debt, repayment].map((amount) => formatTokens(amount, "up"));
+    return `Repay ${repaymentText} first: your debt is ${debtText}, and the remaining collateral allows ${formatTokens(limit)}.`;
+  }
+  const liquidationPrice = computeLiquidationPrice(position.debt, collateral, parameters.liquidationThresholdBps);
+  return isCollateral && liquidationPrice ? `The liquidation price becomes ${formatTokens(liquidationPrice, "up")}.` : "";
+}
+
+function WithdrawalForm({ deposit, snapshot, runOperation, isBusy }: RowProps) {
+  const preview = previewWithdrawal(deposit, snapshot);
   const [address, setAddress] = useState("");
   const submitForm = (event: Event) => {
     event.preventDefault();
@@ -24,6 +48,7 @@ function WithdrawalForm({ deposit, runOperation, isBusy }: RowProps) {
         onInput={(event) => setAddress(event.currentTarget.value)}
       />
       <p class="hint">The whole deposit is paid to this address, less the external fee. The order cannot be canceled.</p>
+      {preview && <p class="notice warning">{preview}</p>}
       <button class="primary" type="submit" disabled={isBusy}>
         Withdraw {formatCoins(deposit.value)}
       </button>
@@ -34,14 +59,14 @@ function WithdrawalForm({ deposit, runOperation, isBusy }: RowProps) {
 function DepositRow(props: RowProps) {
   const { deposit, session, snapshot, runOperation, isBusy } = props;
   const [isWithdrawing, setIsWithdrawing] = useState(false);
-  const status = describeDeposit(deposit, snapshot.parameters.minDepositValue, session.genesis.externalNetwork);
+  const status = describeDeposit(deposit, snapshot, session.genesis);
   const outpoint = `${deposit.txid.slice(2)}:${deposit.vout}`;
   return (
     <li class={`deposit ${status.tone}`} data-outpoint={outpoint}>
       <div>
         <strong>{formatCoins(deposit.value)}</strong>
         <details>
-          <summary>{shortenHex(outpoint)}</summary>
+          <summary>Deposit {shortenHex(outpoint)}</summary>
           <code>{outpoint}</code>
         </details>
       </div>
@@ -49,6 +74,12 @@ function DepositRow(props: RowProps) {
         <span class="badge">{status.label}</span>
         {status.progress !== undefined && <progress aria-label="Confirmations" value={status.progress} />}
         <span class="hint">{status.detail}</span>
+        {status.paymentTxid && (
+          <details data-payment={status.paymentTxid}>
+            <summary>Payment {shortenHex(status.paymentTxid)}</summary>
+            <code>{status.paymentTxid}</code>
+          </details>
+        )}
       </div>
       <div class="actions">
         {status.canClaim && (

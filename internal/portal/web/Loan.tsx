@@ -1,34 +1,52 @@
 import { tokenDecimals } from "@pinchain/sdk";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { formatUnits } from "viem";
 
-import { addInterestMargin, computeLiquidationPrice, formatGas, formatTokens, parseTokens } from "./amounts.js";
+import {
+  addInterestMargin,
+  computeLiquidationPrice,
+  formatGas,
+  formatTokens,
+  isFullRepayment,
+  parseTokens,
+  roundTokens,
+} from "./amounts.js";
 import type { ViewProps } from "./operations.js";
 import type { Snapshot } from "./snapshot.js";
 
 const modes = ["Borrow", "Repay"] as const;
 type Mode = (typeof modes)[number];
 
-function computeMaxAmount(mode: Mode, { position, poolBalance, balance }: Snapshot): bigint {
-  const debt = addInterestMargin(position.debt);
-  const [amount, limit] = mode === "Borrow" ? [position.debtLimit - debt, poolBalance] : [debt, balance];
-  return amount < 0n ? 0n : amount < limit ? amount : limit;
+const selectMin = (first: bigint, second: bigint) => (first < second ? first : second);
+
+function computeMaxAmount(mode: Mode, { position, lendableAmount, balance }: Snapshot): bigint {
+  if (mode === "Repay") return balance < position.debt ? roundTokens(balance, "down") : roundTokens(position.debt, "up");
+  const amount = selectMin(position.debtLimit - addInterestMargin(position.debt), lendableAmount);
+  return amount < 0n ? 0n : roundTokens(amount, "down");
 }
 
 /** Returns an empty string while `text` is no amount. */
-function previewLiquidationPrice(mode: Mode, text: string, { position, parameters }: Snapshot): string {
+function previewOperation(mode: Mode, text: string, snapshot: Snapshot): string {
+  const { position, parameters } = snapshot;
   try {
-    const debt = position.debt + (mode === "Borrow" ? 1n : -1n) * parseTokens(text);
-    const price = debt > 0n && computeLiquidationPrice(debt, position.collateral, parameters.liquidationThresholdBps);
-    return price ? `The liquidation price becomes ${formatTokens(price)}.` : "";
+    const amount = parseTokens(text);
+    if (mode === "Repay" && isFullRepayment(amount, snapshot)) {
+      return position.debt > 0n ? "This repays the whole debt, with the interest until it executes." : "";
+    }
+    const debt = position.debt + (mode === "Borrow" ? amount : -amount);
+    const price = computeLiquidationPrice(debt, position.collateral, parameters.liquidationThresholdBps);
+    const remainder = mode === "Repay" ? `A debt of ${formatTokens(debt, "up")} remains, and keeps collateral locked. ` : "";
+    return remainder + (price ? `The liquidation price becomes ${formatTokens(price, "up")}.` : "");
   } catch {
     return "";
   }
 }
 
-export function Loan({ snapshot, runOperation, isBusy }: ViewProps) {
+export function Loan({ snapshot, runOperation, isBusy, isOutcomeUnknown }: ViewProps & { isOutcomeUnknown: boolean }) {
   const [mode, setMode] = useState<Mode>("Borrow");
   const [text, setText] = useState("");
+  // An amount that stayed in the form would invite a second attempt.
+  useEffect(() => void (isOutcomeUnknown && setText("")), [isOutcomeUnknown]);
   const maxAmount = computeMaxAmount(mode, snapshot);
   const submitForm = async (event: Event) => {
     event.preventDefault();
@@ -66,7 +84,7 @@ export function Loan({ snapshot, runOperation, isBusy }: ViewProps) {
           </button>
         </div>
         <p class="hint">
-          Up to {formatTokens(maxAmount)}. {previewLiquidationPrice(mode, text, snapshot)}
+          Up to {formatTokens(maxAmount)}. {previewOperation(mode, text, snapshot)}
         </p>
         <button class="primary" type="submit" disabled={isBusy}>
           {mode} DUSD

@@ -2,19 +2,19 @@ import { computeLiquidationPrice, convertToTokens, formatCoins, formatPercent, f
 import type { Snapshot } from "./snapshot.js";
 import { Figure, type Tone } from "./widgets.js";
 
-function classifyPosition({ debt, debtLimit, liquidatable }: Snapshot["position"]): [string, Tone] {
-  if (debt === 0n) return ["No loan", "neutral"];
+function classifyPosition({ debt, debtLimit, liquidatable }: Snapshot["position"], isLiquidated: boolean): [string, Tone] {
+  if (debt === 0n) return isLiquidated ? ["Liquidated", "danger"] : ["No loan", "neutral"];
   if (liquidatable) return ["Can be liquidated", "danger"];
   return debt > debtLimit ? ["At risk", "warning"] : ["Healthy", "good"];
 }
 
-export function Position({ snapshot }: { snapshot: Snapshot }) {
+export function Position({ snapshot, isLiquidated }: { snapshot: Snapshot; isLiquidated: boolean }) {
   const { position, parameters, price } = snapshot;
   const { collateral, debt } = position;
   const threshold = convertToTokens(collateral, price, parameters.liquidationThresholdBps);
   const liquidationPrice = computeLiquidationPrice(debt, collateral, parameters.liquidationThresholdBps);
   const health = debt === 0n ? undefined : Number((threshold * 100n) / debt) / 100;
-  const [label, tone] = classifyPosition(position);
+  const [label, tone] = classifyPosition(position, isLiquidated);
   return (
     <section class={`card ${tone}`} id="position">
       <div class="row">
@@ -27,7 +27,7 @@ export function Position({ snapshot }: { snapshot: Snapshot }) {
           value={formatCoins(collateral)}
           hint={`Worth ${formatTokens(convertToTokens(collateral, price))}`}
         />
-        <Figure name="Debt" value={formatTokens(debt)} hint={`Limit ${formatTokens(position.debtLimit)}`} />
+        <Figure name="Debt" value={formatTokens(debt, "up")} hint={`Limit ${formatTokens(position.debtLimit)}`} />
         <Figure
           name="Health"
           value={health === undefined ? "–" : health > 99 ? "99+" : health.toFixed(2)}
@@ -35,7 +35,7 @@ export function Position({ snapshot }: { snapshot: Snapshot }) {
         />
         <Figure
           name="Liquidation price"
-          value={liquidationPrice ? formatTokens(liquidationPrice) : "–"}
+          value={liquidationPrice ? formatTokens(liquidationPrice, "up") : "–"}
           hint={`1 BTC is ${formatTokens(price)}`}
         />
       </dl>

@@ -3,15 +3,26 @@ import { formatUnits, parseUnits } from "viem";
 
 const satoshisPerCoin = 10n ** BigInt(coinDecimals);
 const bpsScale = 10_000n;
+const unitsPerCent = 10n ** BigInt(tokenDecimals - 2);
+const secondsPerYear = 365n * 24n * 3600n;
+/** The time for which a displayed amount stays sufficient, although the debt grows. */
+const quoteSeconds = 600n;
 
 function formatDecimal(units: bigint, decimals: number, options: Intl.NumberFormatOptions): string {
   return new Intl.NumberFormat("en-US", options).format(formatUnits(units, decimals) as `${number}`);
 }
 
-/** Rounds to cents, but shows a smaller amount in full, so that a remaining debt never reads as zero. */
-export function formatTokens(amount: bigint): string {
-  const maximumFractionDigits = amount < 10n ** BigInt(tokenDecimals - 2) ? tokenDecimals : 2;
-  return `${formatDecimal(amount, tokenDecimals, { minimumFractionDigits: 2, maximumFractionDigits })} DUSD`;
+/**
+ * Rounds to cents, but shows a smaller amount in full, so that a remaining debt never reads as zero. What the borrower
+ * has or may take is rounded down, and what the borrower owes is rounded up, so that each can be typed back.
+ */
+export function formatTokens(amount: bigint, rounding: "down" | "up" = "down"): string {
+  const rounded = roundTokens(amount, rounding);
+  return `${formatDecimal(rounded, tokenDecimals, { minimumFractionDigits: 2, maximumFractionDigits: tokenDecimals })} DUSD`;
+}
+
+export function roundTokens(amount: bigint, rounding: "down" | "up"): bigint {
+  return amount < unitsPerCent ? amount : ((amount + (rounding === "up" ? unitsPerCent - 1n : 0n)) / unitsPerCent) * unitsPerCent;
 }
 
 export function formatCoins(satoshis: bigint | number): string {
@@ -22,9 +33,13 @@ export const formatGas = (wei: bigint) => `${formatDecimal(wei, 18, { maximumSig
 export const formatPercent = (bps: number) => `${bps / 100}%`;
 export const shortenHex = (hex: string) => `${hex.slice(0, 6)}…${hex.slice(-4)}`;
 
-/** It never rounds, and refuses a comma, which separates thousands in some countries and decimals in others. */
+/**
+ * It accepts every result of `formatTokens`, and never rounds. Without a point after it, a comma is refused, because it
+ * separates thousands in some countries and decimals in others.
+ */
 export function parseTokens(text: string): bigint {
-  const number = text.trim();
+  const amount = text.replace(/DUSD\s*$/i, "").trim();
+  const number = /^\d{1,3}(,\d{3})+\.\d+$/.test(amount) ? amount.replaceAll(",", "") : amount;
   if (!/^(\d{1,30}\.?\d*|\.\d+)$/.test(number))
     throw new Error("Enter an amount with digits and an optional point, such as 1250.75.");
   if ((number.split(".")[1] ?? "").replace(/0+$/, "").length > tokenDecimals) {
@@ -47,4 +62,20 @@ export function computeLiquidationPrice(debt: bigint, collateral: bigint, thresh
 /** Returns `debt` plus 0.01%, which covers the interest until a transaction executes. */
 export function addInterestMargin(debt: bigint): bigint {
   return debt === 0n ? 0n : debt + debt / bpsScale + 1n;
+}
+
+interface Debt {
+  position: { debt: bigint };
+  interestRateBps: number;
+}
+
+/** Returns an upper bound of the interest during `quoteSeconds`. */
+export function computeQuoteInterest({ position, interestRateBps }: Debt): bigint {
+  return (position.debt * BigInt(interestRateBps) * quoteSeconds) / (bpsScale * secondsPerYear) + 1n;
+}
+
+/** Reports whether `amount` covers the debt, or a debt that the page has just displayed and `balance` covers the rest. */
+export function isFullRepayment(amount: bigint, snapshot: Debt & { balance: bigint }): boolean {
+  const { debt } = snapshot.position;
+  return amount >= debt || (amount > 0n && amount + computeQuoteInterest(snapshot) >= debt && snapshot.balance >= debt);
 }

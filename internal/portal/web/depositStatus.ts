@@ -1,11 +1,14 @@
-import { encodeExternalAddress, type ExternalNetwork, type PayoutStatus } from "@pinchain/sdk";
+import { encodeExternalAddress, type ExternalNetwork, type Genesis, type PayoutStatus } from "@pinchain/sdk";
 
 import { formatCoins } from "./amounts.js";
 import type { Deposit } from "./deposits.js";
+import type { Snapshot } from "./snapshot.js";
 import type { Tone } from "./widgets.js";
 
 export const minConfirmations = 6;
 const coinbaseMaturity = 100;
+/** The contract refuses to release less, in satoshis, because external nodes would not relay the payment. */
+const minReleaseValue = 1000;
 
 export interface DepositStatus {
   label: string;
@@ -13,6 +16,8 @@ export interface DepositStatus {
   detail: string;
   /** The share of the required confirmations that the output has. */
   progress?: number;
+  /** The external transaction that pays a withdrawal. */
+  paymentTxid?: string;
   canClaim?: boolean;
   canReinstate?: boolean;
   canWithdraw?: boolean;
@@ -43,7 +48,7 @@ const payoutStatuses: Record<PayoutStatus, DepositStatus> = {
   },
 };
 
-function describePayout({ credit, payout }: Deposit, network: ExternalNetwork): DepositStatus | undefined {
+function describePayout({ credit, payout, payment }: Deposit, network: ExternalNetwork): DepositStatus | undefined {
   if (!payout) return undefined;
   const status = payoutStatuses[payout.status];
   if (credit?.state === "MIGRATED" && payout.status !== "STOLEN") {
@@ -58,11 +63,27 @@ function describePayout({ credit, payout }: Deposit, network: ExternalNetwork): 
     };
   }
   const payee = encodeExternalAddress(payout.payeeScript, network) ?? payout.payeeScript;
-  return { ...status, detail: `To ${payee}. ${status.detail}` };
+  const amount = payment ? ` It receives ${formatCoins(payment.payeeValue)} after the external fee.` : "";
+  return { ...status, detail: `To ${payee}.${amount} ${status.detail}`, paymentTxid: payment?.txid.slice(2) };
 }
 
-export function describeDeposit(deposit: Deposit, minDepositValue: bigint, network: ExternalNetwork): DepositStatus {
-  const payoutStatus = describePayout(deposit, network);
+/** Reports whether the portal's sponsor can get the account its starter gas, with `addedValue` more satoshis of collateral. */
+export function canClaimWithGrant({ needsGasGrant, grants, position }: Snapshot, addedValue: number): boolean {
+  return (
+    needsGasGrant && grants.remainingCount > 0n && position.collateral + BigInt(addedValue) >= grants.terms.minCollateralValue
+  );
+}
+
+/** Returns the smallest deposit that the account can claim. Without gas, that is one that brings starter gas. */
+export function computeMinClaimValue({ parameters, gasBalance, needsGasGrant, grants, position }: Snapshot): bigint {
+  const grantValue =
+    gasBalance === 0n && needsGasGrant && grants.remainingCount > 0n ? grants.terms.minCollateralValue - position.collateral : 0n;
+  return grantValue > parameters.minDepositValue ? grantValue : parameters.minDepositValue;
+}
+
+export function describeDeposit(deposit: Deposit, snapshot: Snapshot, { externalNetwork, pinLag }: Genesis): DepositStatus {
+  const { minDepositValue } = snapshot.parameters;
+  const payoutStatus = describePayout(deposit, externalNetwork);
   if (payoutStatus) return payoutStatus;
   const { credit, output } = deposit;
   if (credit?.spendable && credit.state === "EVICTED") {
@@ -79,13 +100,29 @@ export function describeDeposit(deposit: Deposit, minDepositValue: bigint, netwo
   }
   const requiredCount = output.coinbase ? coinbaseMaturity : minConfirmations;
   if (output.confirmations < requiredCount || credit) {
-    const label = `${output.confirmations} of ${requiredCount} confirmations`;
+    // The page counts as a block explorer does. The contract counts up to the pin, which is pinLag blocks lower.
+    const [count, displayedRequiredCount] = [output.confirmations + pinLag, requiredCount + pinLag];
+    const label = `${count} of ${displayedRequiredCount} confirmations`;
     const detail = credit ? "A reorg moved this deposit. It counts again once it is confirmed." : "Waiting for external blocks.";
-    return { label, tone: credit ? "warning" : "info", detail, progress: output.confirmations / requiredCount };
+    return { label, tone: credit ? "warning" : "info", detail, progress: count / displayedRequiredCount };
+  }
+  if (deposit.value < minDepositValue && deposit.value < minReleaseValue) {
+    const detail = `It cannot be collateral, and the external chain relays no withdrawal below ${formatCoins(minReleaseValue)}.`;
+    return { label: "Too small", tone: "neutral", detail };
   }
   if (deposit.value < minDepositValue) {
     const detail = `It is below the minimum of ${formatCoins(minDepositValue)}, so it cannot be collateral.`;
     return { label: "Too small", tone: "warning", detail, canWithdraw: true };
+  }
+  if (snapshot.gasBalance === 0n && !canClaimWithGrant(snapshot, deposit.value)) {
+    const minValue = computeMinClaimValue(snapshot);
+    const grant =
+      minValue > deposit.value ? `, or make one deposit of ${formatCoins(minValue)} or more, which brings starter gas` : "";
+    return {
+      label: "Needs gas",
+      tone: "warning",
+      detail: `To claim or withdraw it, get native tokens from another account${grant}.`,
+    };
   }
   return { label: "Ready to claim", tone: "good", detail: "Claim it to use it as collateral.", canClaim: true };
 }

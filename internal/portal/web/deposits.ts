@@ -2,7 +2,8 @@
 // addresses. Neither lists an output that was paid out, or removed before its credit, so the browser remembers each.
 
 import { computeOutputId, type Outpoint } from "@pinchain/sdk";
-import type { Address, Hash } from "viem";
+import { RawTx } from "@scure/btc-signer";
+import { type Address, type Hash, hexToBytes, isHash } from "viem";
 
 import type { Session } from "./session.js";
 import { readStoredValue, storeValue } from "./storage.js";
@@ -28,18 +29,35 @@ async function listUnspentOutputs({ client }: Session, account: Address, keyVers
     outputs.push(...page.outputs.map(({ txid, vout, value }) => ({ txid, vout, keyVersion, value })));
     cursor = page.nextCursor;
   }
-  return outputs;
+  return outputs.filter(isValidOutput);
 }
 
+/** A node chooses the outputs, and the node refuses a whole query that has a malformed one. */
+function isValidOutput(output: Partial<KnownOutput> | null): boolean {
+  const isBelow = (value: unknown, limit: number) =>
+    Number.isInteger(value) && (value as number) >= 0 && (value as number) < limit;
+  return (
+    typeof output?.txid === "string" &&
+    isHash(output.txid) &&
+    isBelow(output.vout, 2 ** 32) &&
+    isBelow(output.value, Number.MAX_SAFE_INTEGER) &&
+    isBelow(output.keyVersion, 2 ** 8)
+  );
+}
+
+/** Keeps the first of each id, so that the current answer corrects a remembered one. */
 function removeDuplicates(outputs: KnownOutput[]): KnownOutput[] {
-  return [...new Map(outputs.map((output) => [computeOutputId(output), output])).values()];
+  const outputById = new Map<Hash, KnownOutput>();
+  for (const output of outputs) if (!outputById.has(computeOutputId(output))) outputById.set(computeOutputId(output), output);
+  return [...outputById.values()];
 }
 
 /** Returns the account's deposits at `blockNumber`, the most recently discovered first. */
 export async function readDeposits(session: Session, account: Address, inPosition: KnownOutput[], blockNumber: bigint) {
   const { client, deployment, genesis } = session;
   const storageKey = `outputs/${genesis.hash}/${deployment.lend}/${account}`;
-  const remembered = readStoredValue<KnownOutput[]>(storageKey) ?? [];
+  const stored = readStoredValue<KnownOutput[]>(storageKey);
+  const remembered = Array.isArray(stored) ? stored.filter(isValidOutput) : [];
   const lists = deployment.custodian_keys.map((_, keyVersion) => listUnspentOutputs(session, account, keyVersion, blockNumber));
   const unspent = (await Promise.all(lists)).flat().sort((first, second) => second.value - first.value);
   const candidates = removeDuplicates([...inPosition, ...unspent, ...remembered]);
@@ -53,7 +71,15 @@ export async function readDeposits(session: Session, account: Address, inPositio
   const readRecords = async (outpoint: Outpoint) => {
     const credit = await client.getDeposit({ outpoint, blockNumber });
     const hasPayout = credit && ["RELEASED", "SEIZED", "MIGRATED"].includes(credit.state);
-    return { credit, payout: hasPayout ? await client.getPayout({ outpoint, blockNumber }) : null };
+    if (!hasPayout) return { credit, payout: null, payment: null };
+    const [payout, payment] = await Promise.all([
+      client.getPayout({ outpoint, blockNumber }),
+      client.readContract({ ...session.lend, functionName: "getPayment", args: [computeOutputId(outpoint)], blockNumber }),
+    ]);
+    // A payout from before contract version 4 has no fixed payment.
+    if (payment.transaction === "0x") return { credit, payout, payment: null };
+    const [payeeOutput] = RawTx.decode(hexToBytes(payment.transaction)).outputs as { amount: bigint }[];
+    return { credit, payout, payment: { txid: payment.txid, payeeValue: payeeOutput.amount } };
   };
   const [{ outputs }, records] = await Promise.all([
     client.getOutputs({ outpoints: selected, block: blockNumber }),

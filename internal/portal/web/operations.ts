@@ -1,19 +1,25 @@
 // The borrower's transactions. Each is simulated first, so that a refusal costs no gas and has a cause.
 
-import { decodeExternalAddress, findRefusal, tokenDecimals, type VerifiedReceipt } from "@pinchain/sdk";
-import { type Abi, type Address, BaseError, formatUnits, type Hash, type WalletClient } from "viem";
+import { findRefusal, tokenDecimals } from "@pinchain/sdk";
+import { type Abi, type Address, encodeFunctionData, formatUnits, type Hash } from "viem";
 
-import { addInterestMargin } from "./amounts.js";
+import { addInterestMargin, isFullRepayment } from "./amounts.js";
 import type { Deposit } from "./deposits.js";
-import { describeError, noGasMessage } from "./errors.js";
+import { noGasMessage } from "./errors.js";
+import { parsePayoutAddress } from "./payoutAddress.js";
 import type { Session } from "./session.js";
 import type { Snapshot } from "./snapshot.js";
+import type { Outcome } from "./transactionRecord.js";
+import { describeReceipt, type TransactionTracker } from "./transactions.js";
 
-const receiptTimeoutMs = 120_000;
+/** For the sponsor's claim, which the contract accepts only once. A transaction of the wallet has no timeout. */
+const firstClaimTimeoutMs = 120_000;
 /** The pin can move between the estimate and the execution. This covers recording a change of every deposit of a position. */
 const gasMargin = 150_000n;
-/** EIP-3326: the wallet does not know the chain. */
-const unknownChainCode = 4902;
+const approvalTitle = "Token approval";
+
+/** It is undefined if another tab has shown it. */
+type OperationResult = Promise<Outcome | undefined>;
 
 interface ContractCall {
   address: Address;
@@ -25,8 +31,9 @@ interface ContractCall {
 export class Operations {
   constructor(
     private readonly session: Session,
-    private readonly wallet: WalletClient,
+    private readonly tracker: TransactionTracker,
     private readonly snapshot: Snapshot,
+    private readonly title: string,
     private readonly reportProgress: (text: string) => void,
   ) {}
 
@@ -34,18 +41,22 @@ export class Operations {
     return this.callLend("borrow", amount);
   }
 
-  /** An amount of at least the displayed debt repays all of it, with the interest since. */
+  /** An amount that is the displayed debt repays all of it, with the interest since. */
   async repayDebt(amount: bigint) {
     const { account, position, balance } = this.snapshot;
     const { client, token, lend } = this.session;
-    const [payment, maxAmount] =
-      amount < position.debt ? [amount, amount] : [position.debt, addInterestMargin(position.debt) || amount];
+    const [payment, maxAmount] = isFullRepayment(amount, this.snapshot)
+      ? [position.debt, addInterestMargin(position.debt) || amount]
+      : [amount, amount];
     if (payment > balance) {
       const [paymentText, balanceText] = [payment, balance].map((units) => formatUnits(units, tokenDecimals));
       throw new Error(`This repayment takes ${paymentText} DUSD, and the account holds ${balanceText} DUSD.`);
     }
     const allowance = await client.readContract({ ...token, functionName: "allowance", args: [account, lend.address] });
-    if (payment > 0n && allowance < maxAmount) await this.replaceAllowance(allowance, maxAmount);
+    if (payment > 0n && allowance < maxAmount) {
+      const approval = await this.replaceAllowance(allowance, maxAmount);
+      if (approval?.tone !== "good") return approval;
+    }
     return this.callLend("repay", account, maxAmount);
   }
 
@@ -57,14 +68,15 @@ export class Operations {
       try {
         await client.estimateContractGas({ ...buildApproval(amount), account: this.snapshot.account });
       } catch {
-        await this.sendCall(buildApproval(0n), "Clear your earlier approval in your wallet.");
+        const clearing = await this.sendCall(approvalTitle, buildApproval(0n), "Clear your earlier approval in your wallet.");
+        if (clearing?.tone !== "good") return clearing;
       }
     }
-    await this.sendCall(buildApproval(amount), "Approve the tokens in your wallet.");
+    return this.sendCall(approvalTitle, buildApproval(amount), "Approve the tokens in your wallet.");
   }
 
   withdrawDeposit(deposit: Deposit, payoutAddress: string) {
-    const script = decodeExternalAddress(payoutAddress, this.session.genesis.externalNetwork);
+    const script = parsePayoutAddress(payoutAddress, this.session.genesis.externalNetwork);
     return deposit.credit
       ? this.callLend("requestRelease", deposit.id, script)
       : this.callLend("releaseSmallOutput", deposit.keyVersion, deposit.txid, deposit.vout, script);
@@ -92,67 +104,52 @@ export class Operations {
   }
 
   /** Has the portal's sponsor send `claimFirstDeposit`. */
-  async requestGasGrant({ keyVersion, txid, vout }: Deposit) {
+  async requestGasGrant({ keyVersion, txid, vout }: Deposit): OperationResult {
     const { account } = this.snapshot;
     const { client, lend } = this.session;
     await client.simulateContract({ ...lend, functionName: "claimFirstDeposit", args: [account, keyVersion, txid, vout] });
     this.reportProgress("The portal is paying for your first claim.");
-    const response = await fetch("first-claim", {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify({ account, keyVersion, txid, vout }),
-    });
-    const reply = (await response.json()) as { transactionHash?: Hash; error?: string };
-    if (!reply.transactionHash) throw new Error(`The first claim failed: ${reply.error}.`);
-    return this.waitForReceipt(reply.transactionHash);
+    const signal = AbortSignal.timeout(firstClaimTimeoutMs);
+    const body = JSON.stringify({ account, keyVersion, txid, vout });
+    let cause = "The page got no verified receipt.";
+    try {
+      const response = await fetch("first-claim", {
+        method: "POST",
+        headers: { "Content-Type": "application/json" },
+        body,
+        signal,
+      });
+      const { transactionHash: hash, error } = (await response.json()) as { transactionHash?: Hash; error?: string };
+      if (hash) return describeReceipt(this.title, await client.waitForVerifiedReceipt({ hash, signal }));
+      if (response.status < 500)
+        return { tone: "danger", title: `${this.title} not completed`, text: `The portal refused: ${error}.` };
+      cause = `The portal reports: ${error}.`;
+    } catch {
+      // The sponsor may have sent the claim.
+    }
+    const text = `${cause} The claim may still execute, and this page then shows it. It cannot execute twice.`;
+    return { tone: "warning", title: `${this.title}: outcome unknown`, text };
   }
 
   private callLend(functionName: string, ...args: unknown[]) {
-    return this.sendCall({ ...this.session.lend, functionName, args }, "Confirm the transaction in your wallet.");
+    return this.sendCall(this.title, { ...this.session.lend, functionName, args }, "Confirm the transaction in your wallet.");
   }
 
-  private async sendCall(call: ContractCall, prompt: string): Promise<VerifiedReceipt> {
-    const { client } = this.session;
-    const request = { ...call, account: this.snapshot.account };
-    const estimate = await client.estimateContractGas(request);
+  private async sendCall(title: string, call: ContractCall, prompt: string): OperationResult {
+    const estimate = await this.session.client.estimateContractGas({ ...call, account: this.snapshot.account });
     if (this.snapshot.gasBalance === 0n) throw new Error(noGasMessage);
-    await this.selectChain();
-    this.reportProgress(prompt);
-    const hash = await this.wallet.writeContract({ ...request, chain: client.chain, gas: estimate + estimate / 4n + gasMargin });
-    const receipt = await this.waitForReceipt(hash);
-    if (receipt.status === "success") return receipt;
-    // A receipt has no revert data. Repeating the call on its block's state usually reproduces it.
-    const cause = await client.simulateContract({ ...request, blockNumber: receipt.blockNumber }).then(() => "", describeError);
-    throw new Error(`The transaction failed in block ${receipt.blockNumber}. ${cause || "It may have run out of gas."}`);
-  }
-
-  private async selectChain(): Promise<void> {
-    const { chain } = this.session.client;
-    if ((await this.wallet.getChainId()) === chain.id) return;
-    this.reportProgress(`Switch your wallet to ${chain.name}.`);
-    try {
-      await this.wallet.switchChain(chain);
-    } catch (error) {
-      if (!(error instanceof BaseError && "code" in error && error.code === unknownChainCode)) throw error;
-      await this.wallet.addChain({ chain });
-      await this.wallet.switchChain(chain);
-    }
-  }
-
-  private async waitForReceipt(hash: Hash): Promise<VerifiedReceipt> {
-    this.reportProgress("Waiting for the receipt.");
-    try {
-      return await this.session.client.waitForVerifiedReceipt({ hash, signal: AbortSignal.timeout(receiptTimeoutMs) });
-    } catch (error) {
-      throw new Error(`Transaction ${hash} has no verified receipt, and may still execute. ${describeError(error)}`);
-    } finally {
-      this.session.storeCheckpoint();
-    }
+    await this.tracker.selectChain(this.reportProgress);
+    const gas = estimate + estimate / 4n + gasMargin;
+    const { tag } = await this.tracker.submitTransaction(title, { to: call.address, data: encodeFunctionData(call), gas });
+    return this.tracker.waitForOutcome(tag, ({ hash }) => this.reportProgress(hash ? "Waiting for the receipt." : prompt));
   }
 }
 
-/** Runs one operation at a time, and shows its outcome under `title`. It resolves to whether the operation succeeded. */
-export type OperationRunner = (title: string, operate: (operations: Operations) => Promise<VerifiedReceipt>) => Promise<boolean>;
+/**
+ * Runs one operation at a time, and shows its outcome under `title`. It resolves to whether to clear its form.
+ * `operate` may throw only while no transaction of it can execute.
+ */
+export type OperationRunner = (title: string, operate: (operations: Operations) => OperationResult) => Promise<boolean>;
 
 export interface ViewProps {
   session: Session;

@@ -1,7 +1,5 @@
 import { type Deployment, dolmenLendAbi, lendActions, loanTokenAbi, pinActions, receiptActions, Verifier } from "@pinchain/sdk";
-import { createPublicClient, defineChain, type Hex, http } from "viem";
-
-import { readStoredValue, storeValue } from "./storage.js";
+import { createPublicClient, defineChain, http } from "viem";
 
 interface PageConfig {
   genesisText: string;
@@ -9,8 +7,8 @@ interface PageConfig {
   hasSponsor: boolean;
 }
 
-/** Longer than the portal takes to try all of its nodes. */
-const requestTimeoutMs = 70_000;
+/** Longer than the portal takes to try seven silent nodes. It also ends a request on a dead connection. */
+const requestTimeoutMs = 30_000;
 
 export type Session = Awaited<ReturnType<typeof openSession>>;
 
@@ -19,31 +17,31 @@ export async function openSession() {
   const response = await fetch("config.json");
   if (!response.ok) throw new Error(`The portal refused its configuration: ${await response.text()}`);
   const { genesisText, deployment, hasSponsor } = (await response.json()) as PageConfig;
-  const { genesis } = new Verifier(genesisText);
-  const checkpointKey = `checkpoint/${genesis.hash}`;
-  const verifier = new Verifier(genesisText, readStoredValue<Hex>(checkpointKey));
+  const verifier = new Verifier(genesisText);
+  const { genesis } = verifier;
   const chain = defineChain({
     id: genesis.chainId,
     name: `Pinchain ${genesis.chainId}`,
     nativeCurrency: { name: "Pinchain gas", symbol: "GAS", decimals: 18 },
     rpcUrls: { default: { http: [new URL("rpc", location.href).href] } },
   });
-  const transport = http(undefined, { batch: true, timeout: requestTimeoutMs });
-  const client = createPublicClient({ chain, transport, ccipRead: false })
-    .extend(pinActions)
-    .extend(receiptActions(verifier))
-    .extend(lendActions(genesis, deployment));
+  const verifiedReceipts = receiptActions(verifier);
+  /** Its requests start at the node that is `nodeOffset` after the portal's current one. */
+  const createNodeClient = (nodeOffset: number) => {
+    const fetchOptions = { headers: { "Pinchain-Node-Offset": String(nodeOffset) } };
+    const transport = http(undefined, { batch: true, timeout: requestTimeoutMs, fetchOptions });
+    return createPublicClient({ chain, transport, ccipRead: false })
+      .extend(pinActions)
+      .extend(verifiedReceipts)
+      .extend(lendActions(genesis, deployment));
+  };
   return {
     genesis,
     deployment,
     hasSponsor,
-    client,
+    client: createNodeClient(0),
+    createNodeClient,
     lend: { address: deployment.lend, abi: dolmenLendAbi } as const,
     token: { address: deployment.token, abi: loanTokenAbi } as const,
-    /** Another tab may have stored more epochs, whose encoding is longer. */
-    storeCheckpoint: () => {
-      const checkpoint = verifier.exportCheckpoint();
-      if (checkpoint.length > (readStoredValue<Hex>(checkpointKey) ?? "").length) storeValue(checkpointKey, checkpoint);
-    },
   };
 }

@@ -1,5 +1,7 @@
+import { externalChainAbi, externalChainAddress } from "@pinchain/sdk";
 import { type Address, getContract } from "viem";
 
+import { addInterestMargin } from "./amounts.js";
 import { readDeposits } from "./deposits.js";
 import type { Session } from "./session.js";
 
@@ -34,6 +36,8 @@ export async function readSnapshot(session: Session, account: Address) {
     balance,
     gasBalance,
     reorgs,
+    { movedAt },
+    [{ timestampMs }],
   ] = await Promise.all([
     lend.getPosition([account], atBlock),
     lend.getParameters(atBlock),
@@ -46,6 +50,8 @@ export async function readSnapshot(session: Session, account: Address) {
     client.readContract({ ...session.token, functionName: "balanceOf", args: [account], ...atBlock }),
     client.getBalance({ address: account, ...atBlock }),
     client.getReorgs({ firstIndex: Math.max(0, pin.reorgCount - recentReorgCount), count: recentReorgCount }),
+    client.readContract({ address: externalChainAddress, abi: externalChainAbi, functionName: "getPin", ...atBlock }),
+    client.getBlockSummaries({ firstHeight: localHeight, count: 1 }),
   ]);
   const inPosition = position.deposits.map((deposit) => ({
     txid: deposit.txid,
@@ -53,6 +59,7 @@ export async function readSnapshot(session: Session, account: Address) {
     keyVersion: deposit.keyVersion,
     value: Number(deposit.value),
   }));
+  const belowCeiling = vault.terms.debtCeiling - addInterestMargin(vault.totalDebt);
   return {
     ...(await readDeposits(session, account, inPosition, atBlock.blockNumber)),
     account,
@@ -63,7 +70,9 @@ export async function readSnapshot(session: Session, account: Address) {
     price,
     isPriceStale: price === 0n || priceAge > parameters.maxPriceAge,
     interestRateBps: vault.interestRateBps,
-    poolBalance: vault.poolBalance,
+    isPinStale: Math.floor(timestampMs / 1000) - Number(movedAt) > parameters.maxPinAge,
+    /** What the pool's balance and the debt ceiling leave for a new loan. */
+    lendableAmount: vault.terms.debtCeiling > 0n && belowCeiling < vault.poolBalance ? belowCeiling : vault.poolBalance,
     isPaused,
     /** Whether the portal's deployment record has the contract's newest custodian key. */
     hasNewestKey: keyVersion < session.deployment.custodian_keys.length,
