@@ -19,6 +19,7 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 const (
@@ -57,15 +58,10 @@ func newRPCProxy(urls []string) (*rpcProxy, error) {
 			return nil, fmt.Errorf("--rpc is %q, expected an http or https URL", text)
 		}
 	}
-	httpClient := &http.Client{
-		Timeout: attemptTimeout,
-		Transport: &http.Transport{
-			MaxIdleConnsPerHost: maxActiveRequests, IdleConnTimeout: readTimeout,
-			// A timeout closes an HTTP/1 connection, but only one stream of an HTTP/2 connection.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: hedgeDelay, PingTimeout: hedgeDelay},
-		},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	transport := httptransport.New()
+	transport.Proxy, transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = nil, maxActiveRequests, readTimeout
+	httpClient := httptransport.NewClient(transport)
+	httpClient.Timeout = attemptTimeout
 	return &rpcProxy{urls: urls, client: httpClient, slots: semaphore.NewWeighted(maxActiveRequests)}, nil
 }
 

@@ -124,7 +124,8 @@ func TestProxyReplacesADeadHTTP2Connection(t *testing.T) {
 	require.NoError(t, err)
 	var isDropped atomic.Pointer[atomic.Bool]
 	transport := proxy.client.Transport.(*http.Transport)
-	transport.TLSClientConfig, transport.ForceAttemptHTTP2 = node.Client().Transport.(*http.Transport).TLSClientConfig, true
+	transport.TLSClientConfig = node.Client().Transport.(*http.Transport).TLSClientConfig
+	transport.HTTP2.SendPingTimeout /= 50
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, network, address)
 		isDropped.Store(new(atomic.Bool))
