@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,25 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 )
 
+// maxFastSyncTime is well below the sync time at which a node stops using payload files.
+const maxFastSyncTime = 10 * time.Millisecond
+
+// measureSyncTime returns the median time of a small write and its sync.
+func measureSyncTime(t *testing.T) time.Duration {
+	file, err := os.Create(filepath.Join(t.TempDir(), "probe"))
+	require.NoError(t, err)
+	defer file.Close()
+	durations := make([]time.Duration, 21)
+	for index := range durations {
+		startTime := time.Now()
+		_, err := file.WriteString("record")
+		require.NoError(t, errors.Join(err, file.Sync()))
+		durations[index] = time.Since(startTime)
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2]
+}
+
 func TestLargePayloadsSurviveAKillOfAllValidatorsAndADamagedFile(t *testing.T) {
 	runInParallel(t)
 	const damaged, maxBurstCount = 3, 20
@@ -24,6 +44,7 @@ func TestLargePayloadsSurviveAKillOfAllValidatorsAndADamagedFile(t *testing.T) {
 	)
 	for burstCount := 0; len(links) == 0; burstCount++ {
 		if burstCount == maxBurstCount {
+			require.Greater(t, measureSyncTime(t), maxFastSyncTime, "no payload file appeared on a fast disk")
 			t.Skip("the disk syncs too slowly for payload files")
 		}
 		receipts = append(receipts, n.sendBurst(damaged, 8, 40_000)...)
