@@ -91,6 +91,9 @@ func (v *Verifier) Signer() types.Signer { return types.LatestSignerForChainID(v
 // encoding. The caller must not modify them.
 func (v *Verifier) ExternalParams() *chaincfg.Params { return v.network.ExternalParams }
 
+// ConfirmationDepth returns the genesis file's external.confirmation_depth.
+func (v *Verifier) ConfirmationDepth() uint32 { return v.network.External.ConfirmationDepth }
+
 // VerifyReceipt returns the receipt that proof establishes for transactionHash. Every error wraps
 // ErrInvalidProof.
 //

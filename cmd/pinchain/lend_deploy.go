@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,17 +25,46 @@ func (s *lendSession) newDeployVerb() *cobra.Command {
 	addQuorumFlags(flags)
 	flags.String("pool", lend.FormatDecimal(defaults.PoolAmount, lend.TokenDecimals), "AMOUNT to mint into the pool")
 	flags.String("token", "", fmt.Sprintf("ADDRESS of an existing ERC-20 token with %d decimals; the pool then starts empty (default: create a token)", lend.TokenDecimals))
+	flags.StringArray("mint", nil, "ACCOUNT=AMOUNT to mint now, such as for the liquidator; later, minting waits for the timelock; repeatable")
 	deploy.MarkFlagsMutuallyExclusive("token", "pool")
+	deploy.MarkFlagsMutuallyExclusive("token", "mint")
 	flags.String("price", lend.FormatDecimal(defaults.Price, lend.TokenDecimals), "initial price of one coin")
 	for _, setting := range listSettings(&defaults) {
 		flags.String(setting.Name, setting.Format(), setting.Description)
 	}
 	for _, role := range lend.Roles {
-		flags.StringSlice(role.String(), nil, fmt.Sprintf("ACCOUNT that gets the %s role instead of the deployer; repeatable", role))
+		flags.StringSlice(role.String(), nil, fmt.Sprintf("ACCOUNT that gets the %s role; repeatable (default: %s)", role, describeDefaultHolder(role)))
 	}
+	deploy.Flag("price-quorum").DefValue = "a majority of --price-feed"
 	deploy.Flag("max-pin-age").DefValue = "15 external block intervals"
 	deploy.Flag("timelock").DefValue = "288 external block intervals with --genesis, and otherwise 0"
 	return deploy
+}
+
+func describeDefaultHolder(role lend.Role) string {
+	switch role {
+	case lend.RoleGuardian:
+		return "nobody"
+	case lend.RoleUpgrader:
+		return "nobody with --genesis, and otherwise the deployer"
+	default:
+		return "the deployer"
+	}
+}
+
+// enforceSeparationOfKeys takes the result of a check such as lend.CheckKeySet. On a public network it returns the
+// problems. On another network with --genesis, where an operator rehearses, it only prints them.
+func (s *lendSession) enforceSeparationOfKeys(problems error) error {
+	if problems == nil {
+		return nil
+	}
+	if network := s.getExternalNetwork(); network.IsPublic() {
+		return fmt.Errorf("refused on %s, because one stolen key could take or freeze the funds:\n%w", network, problems)
+	}
+	if s.genesisPath != "" {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Warning: a public network refuses this, because one stolen key could take or freeze the funds:\n%v\n", problems)
+	}
+	return nil
 }
 
 func (s *lendSession) deployContracts(ctx context.Context, _ []string) error {
@@ -44,6 +74,10 @@ func (s *lendSession) deployContracts(ctx context.Context, _ []string) error {
 	parameters, parametersErr := s.parseDeployFlags()
 	key, keyErr := s.loadSigningKey()
 	if err := errors.Join(parametersErr, keyErr); err != nil {
+		return err
+	}
+	deployer := crypto.PubkeyToAddress(key.PublicKey)
+	if err := s.enforceSeparationOfKeys(parameters.CheckSeparationOfKeys(deployer, s.getExternalNetwork())); err != nil {
 		return err
 	}
 	// Creating the file first finds an unusable path before any gas is spent.
@@ -60,18 +94,14 @@ func (s *lendSession) deployContracts(ctx context.Context, _ []string) error {
 	s.printField("contract", deployment.Lend)
 	s.printField("token", deployment.Token)
 	s.printField("deployment record", path)
-	s.printGovernance(parameters, crypto.PubkeyToAddress(key.PublicKey))
+	s.printGovernance(parameters, deployer)
 	return deployment.Save(path)
 }
 
 func (s *lendSession) printGovernance(parameters lend.Parameters, deployer common.Address) {
 	s.printField("timelock", time.Duration(parameters.TimelockSeconds)*time.Second)
 	for _, role := range lend.Roles {
-		holders, isAssigned := parameters.HoldersByRole[role]
-		if !isAssigned && role != lend.RoleGuardian {
-			holders = []common.Address{deployer}
-		}
-		s.printField(role.String(), holders)
+		s.printField(role.String(), parameters.ListHolders(role, deployer))
 	}
 }
 
@@ -97,6 +127,10 @@ func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
 	if parameters.HoldersByRole, err = s.parseRoleFlags(); err != nil {
 		return lend.Parameters{}, err
 	}
+	parameters.PriceQuorum = uint8(len(parameters.HoldersByRole[lend.RolePriceFeed])/2 + 1)
+	if parameters.Allocations, err = s.parseAllocations(); err != nil {
+		return lend.Parameters{}, fmt.Errorf("--mint: %w", err)
+	}
 	if isDevnet := s.genesisPath == ""; !isDevnet {
 		parameters.TimelockSeconds = uint32(lend.GetRecommendedTimelock(s.getExternalNetwork()) / time.Second)
 		if _, isAssigned := parameters.HoldersByRole[lend.RoleUpgrader]; !isAssigned {
@@ -104,6 +138,26 @@ func (s *lendSession) parseDeployFlags() (lend.Parameters, error) {
 		}
 	}
 	return s.applySettingFlags(parameters)
+}
+
+func (s *lendSession) parseAllocations() (allocations []lend.Allocation, _ error) {
+	texts, err := s.command.Flags().GetStringArray("mint")
+	if err != nil {
+		return nil, err
+	}
+	for _, text := range texts {
+		accountText, amountText, hasAmount := strings.Cut(text, "=")
+		if !hasAmount {
+			return nil, fmt.Errorf("invalid value %q: expected ACCOUNT=AMOUNT", text)
+		}
+		account, accountErr := s.parseAccount(accountText)
+		amount, amountErr := lend.ParseDecimal(amountText, lend.TokenDecimals)
+		if err := errors.Join(accountErr, amountErr); err != nil {
+			return nil, err
+		}
+		allocations = append(allocations, lend.Allocation{Account: account, Amount: amount})
+	}
+	return allocations, nil
 }
 
 func (s *lendSession) parseRoleFlags() (map[lend.Role][]common.Address, error) {
@@ -117,6 +171,9 @@ func (s *lendSession) parseRoleFlags() (map[lend.Role][]common.Address, error) {
 			holder, err := s.parseAccount(text)
 			if err != nil {
 				return nil, fmt.Errorf("--%s: %w", role, err)
+			}
+			if holder == (common.Address{}) || slices.Contains(holdersByRole[role], holder) {
+				return nil, fmt.Errorf("--%s: account %s is the zero address, or is given twice", role, holder)
 			}
 			holdersByRole[role] = append(holdersByRole[role], holder)
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 		configure.Flags().String(setting.Name, "", setting.Description)
 	}
 	price := s.newTransactionVerb("price AMOUNT", "Report the price of one coin", s.setPrice)
-	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role, and the price-feed role or its --approve")
+	price.Flags().Bool("force", false, "exceed max-price-change; needs the admin role and a price feed's --approve, except on a devnet")
 	price.Flags().Bool("approve", false, "let an admin --force this price during the next hour")
 	price.MarkFlagsMutuallyExclusive("force", "approve")
 	addKey := s.newTransactionVerb("add-custodian-key [PUBLIC_KEY]", "Add a key version for new deposits, also to the --deployment record", s.addCustodianKey)
@@ -31,19 +32,21 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 	upgrade := s.newTransactionVerb("upgrade", "Upgrade the contract to the version in this program", s.upgradeContract)
 	upgrade.Flags().StringVar(&s.accountsPath, "accounts", "", "file of all accounts; needed to upgrade version 1 through a pruned node")
 	upgrade.Flags().StringArray("ignore-payout", nil, "OUTPUT whose payout can never settle, such as a stolen one, and must not prevent the upgrade; repeatable")
+	upgrade.Flags().Bool("ignore-token-owner", false, "upgrade although another account owns the token, because its key is lost or it is another deployment")
 	return []*cobra.Command{
 		configure,
 		price,
-		s.newTransactionVerb("fee-rate RATE", "Set the external fee of later payouts, in satoshis per virtual byte", s.setFeeRate),
+		s.newTransactionVerb("fee-rate RATE", "Report the external fee of later payouts, in satoshis per virtual byte", s.setFeeRate),
 		s.newTransactionVerb("reissue-payout OUTPUT", "Give a payment to an unpaid payout from before contract version 4", s.reissuePayout),
 		s.newTransactionVerb("cancel OPERATION_ID", "Cancel an operation that waits for the timelock", s.cancelOperation),
 		s.newTransactionVerb("mint AMOUNT [ACCOUNT]", "Issue loan tokens", s.bindAmountAndAccount((*lend.Client).MintTokens)),
+		s.newTransactionVerb("transfer-token-ownership", "Give the token of a deployment below version 5 to the contract, before its upgrade", s.bindClient((*lend.Client).TransferTokenOwnership)),
 		s.newTransactionVerb("fund AMOUNT", "Move your loan tokens into the pool", s.bindAmount((*lend.Client).FundPool)),
 		s.newTransactionVerb("withdraw AMOUNT [ACCOUNT]", "Move loan tokens out of the pool", s.bindAmountAndAccount((*lend.Client).WithdrawPool)),
 		s.newTransactionVerb("pause", "Stop claims, loans, liquidations, and releases from positions with debt", s.bindClient((*lend.Client).Pause)),
 		s.newTransactionVerb("unpause", "Resume after pause", s.bindClient((*lend.Client).Unpause)),
 		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole((*lend.Client).GrantRole)),
-		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role", s.bindRole((*lend.Client).RevokeRole)),
+		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role, or confirm a revocation that another admin has scheduled", s.bindRole((*lend.Client).RevokeRole)),
 		addKey,
 		markLongRunning(upgrade),
 	}
@@ -127,10 +130,30 @@ func (s *lendSession) upgradeContract(ctx context.Context, _ []string) (*types.R
 	if err := s.client.CheckUpgradable(ctx, ignoredOutputs...); err != nil {
 		return nil, err
 	}
+	if !s.isFlagSet("ignore-token-owner") {
+		if err := s.client.CheckTokenOwner(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if errors.Is(s.reader.CheckVersion4(ctx), lend.ErrContractOutdated) {
 		fmt.Fprintln(s.command.ErrOrStderr(), "Stop the custodian of the earlier release now, and never start it again: after the upgrade, the contract reads its payments as STOLEN.")
+	} else if err := s.checkDeployedGovernance(ctx); err != nil {
+		return nil, err
 	}
 	return s.client.UpgradeContract(ctx, accounts...)
+}
+
+// checkDeployedGovernance enforces the settings without which new code would leave one key in control.
+func (s *lendSession) checkDeployedGovernance(ctx context.Context) error {
+	quorum, quorumErr := s.client.NewVerifiedReader().GetPriceQuorum(ctx)
+	delay, delayErr := s.client.NewVerifiedReader().GetTimelock(ctx)
+	if err := errors.Join(quorumErr, delayErr); err != nil {
+		return err
+	}
+	if err := s.enforceSeparationOfKeys(errors.Join(lend.CheckPriceQuorum(quorum), lend.CheckTimelock(delay, s.getExternalNetwork()))); err != nil {
+		return fmt.Errorf("%w\nrun `pinchain lend configure` with those flags first", err)
+	}
+	return nil
 }
 
 // bindClient adapts an operation that has no arguments.
@@ -168,12 +191,16 @@ func (s *lendSession) parseSettingFlags(settings []lend.Setting) error {
 	return nil
 }
 
-// configureContract sends one transaction for the risk parameters, one for the terms of the vault, and one for each other
-// setting. The timelock is the last, so that a new delay does not apply to the others.
+// configureContract sends one transaction for the risk parameters, and one for each other setting.
+// The timelock is the last, so that a new delay does not apply to the others.
 func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	parameters, err := s.applySettingFlags(lend.Parameters{})
-	vaultSettings := lend.ListVaultSettings(new(contracts.VaultTerms))
+	var terms contracts.VaultTerms
+	vaultSettings := lend.ListVaultSettings(&terms)
 	if err := errors.Join(err, s.parseSettingFlags(vaultSettings)); err != nil {
+		return err
+	}
+	if err := s.enforceSeparationOfKeys(s.checkGovernanceFlags(parameters)); err != nil {
 		return err
 	}
 	var steps []func() (*types.Receipt, error)
@@ -186,7 +213,9 @@ func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	addStep(func() (*types.Receipt, error) { return s.client.UpdateParameters(ctx, s.applyRiskFlags) }, lend.ListSettings(&parameters.Risk)...)
 	addStep(func() (*types.Receipt, error) { return s.client.SetFeeRateBounds(ctx, parameters.FeeRateBounds) }, lend.NewFeeRateSetting(nil))
 	addStep(func() (*types.Receipt, error) { return s.client.SetPriceQuorum(ctx, parameters.PriceQuorum) }, lend.NewPriceQuorumSetting(nil))
-	addStep(func() (*types.Receipt, error) { return s.updateVaultTerms(ctx) }, vaultSettings...)
+	addStep(func() (*types.Receipt, error) { return s.client.SetDebtCeiling(ctx, terms.DebtCeiling) }, vaultSettings[0])
+	addStep(func() (*types.Receipt, error) { return s.client.SetTargetUtilization(ctx, terms.TargetUtilizationBps) }, vaultSettings[1])
+	addStep(func() (*types.Receipt, error) { return s.client.SetMaxPremium(ctx, terms.MaxPremiumBps) }, vaultSettings[2])
 	addStep(func() (*types.Receipt, error) { return s.client.SetTimelock(ctx, parameters.TimelockSeconds) }, lend.NewTimelockSetting(nil))
 	if len(steps) == 0 {
 		return errors.New("no flag changes a parameter; see --help")
@@ -199,6 +228,16 @@ func (s *lendSession) configureContract(ctx context.Context, _ []string) error {
 	return nil
 }
 
+func (s *lendSession) checkGovernanceFlags(parameters lend.Parameters) (problems error) {
+	if s.command.Flags().Changed("price-quorum") {
+		problems = lend.CheckPriceQuorum(parameters.PriceQuorum)
+	}
+	if s.command.Flags().Changed("timelock") {
+		problems = errors.Join(problems, lend.CheckTimelock(parameters.TimelockSeconds, s.getExternalNetwork()))
+	}
+	return problems
+}
+
 func (s *lendSession) applyRiskFlags(risk *contracts.RiskParameters) error {
 	edited, err := s.applySettingFlags(lend.Parameters{Risk: *risk})
 	*risk = edited.Risk
@@ -207,6 +246,9 @@ func (s *lendSession) applyRiskFlags(risk *contracts.RiskParameters) error {
 
 func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*types.Receipt, error) {
 	key, err := parseKeySet(s.command.Flags(), strings.Join(args, ""))
+	if err == nil {
+		err = s.enforceSeparationOfKeys(lend.CheckKeySet(key))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -216,6 +258,11 @@ func (s *lendSession) addCustodianKey(ctx context.Context, args []string) (*type
 		} else if completed != nil {
 			return nil, s.saveCompletedRecord(*completed)
 		}
+	}
+	// The verified reads above, or those of openClient, have shown that the list is current.
+	if keys := s.client.Deployment.CustodianKeys; bytes.Equal(keys[len(keys)-1], key.Encode()) {
+		s.printLine("The contract already has the key as version %d.", len(keys)-1)
+		return nil, nil
 	}
 	receipt, err := s.client.AddCustodianKey(ctx, key)
 	if err != nil || s.contract != "" || receipt == nil || s.client.FindScheduledOperation(receipt) != nil {

@@ -76,7 +76,8 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 	}
 	version, versionErr := s.reader.GetVersion(ctx)
 	maxPriceChange, boundErr := s.reader.GetMaxPriceChange(ctx)
-	if err := errors.Join(versionErr, boundErr); err != nil {
+	isDisputed, disputeErr := s.reader.IsPriceDisputed(ctx)
+	if err := errors.Join(versionErr, boundErr, disputeErr); err != nil {
 		return err
 	}
 	s.printField("contract", s.reader.Deployment.Lend)
@@ -89,6 +90,9 @@ func (s *lendSession) printStatus(ctx context.Context, _ []string) error {
 		return err
 	}
 	s.printField("contract version", version)
+	if isDisputed {
+		s.printLine("The price is disputed, so loans, liquidations and redemptions wait for new reports or a forced price.")
+	}
 	if network := s.getExternalNetwork(); time.Duration(parameters.MaxPinAge)*time.Second < lend.GetDefaultMaxPinAge(network) {
 		s.printLine("max-pin-age is below the default of %s for %s, so ordinary gaps between external blocks can refuse loans.", lend.GetDefaultMaxPinAge(network), network)
 	}

@@ -28,8 +28,8 @@ func (s *lendSession) newRegistrationVerbs() []*cobra.Command {
 
 func (s *lendSession) newGasGrantVerbs() []*cobra.Command {
 	configure := s.newTransactionVerb("configure-gas-grants NATIVE_AMOUNT", "Set the gas that a first deposit brings; 0 ends the grants", s.configureGasGrants)
-	configure.Flags().String("min-collateral", "0.001", "collateral that an account needs for its grant, in coins")
-	configure.Flags().Uint32("daily-count", 100, "most grants in one UTC day")
+	configure.Flags().String("min-collateral", "0.001", "collateral that an account needs for its grant, in coins; the default applies only the first time")
+	configure.Flags().Uint32("daily-count", 100, "most grants in one UTC day; the default applies only the first time")
 	configure.Flags().String("fund", "0", "native tokens to add to the budget")
 	return []*cobra.Command{configure, s.newTransactionVerb("withdraw-gas NATIVE_AMOUNT", "Take native tokens out of the budget of the gas grants", s.withdrawGasBudget)}
 }
@@ -88,7 +88,17 @@ func (s *lendSession) configureGasGrants(ctx context.Context, args []string) (*t
 	case !minCollateral.IsUint64():
 		return nil, fmt.Errorf("--min-collateral exceeds %s", lend.FormatValue(math.MaxUint64))
 	}
-	return s.client.ConfigureGasGrants(ctx, contracts.GasGrantTerms{GrantWei: grantWei, MinCollateralValue: minCollateral.Uint64(), MaxDailyCount: dailyCount}, addedWei)
+	return s.client.UpdateGasGrants(ctx, func(terms *contracts.GasGrantTerms) {
+		// The contract stores a minimum of 0 only before the first terms.
+		isFirstUse := terms.MinCollateralValue == 0
+		terms.GrantWei = grantWei
+		if isFirstUse || s.command.Flags().Changed("min-collateral") {
+			terms.MinCollateralValue = minCollateral.Uint64()
+		}
+		if isFirstUse || s.command.Flags().Changed("daily-count") {
+			terms.MaxDailyCount = dailyCount
+		}
+	}, addedWei)
 }
 
 func (s *lendSession) withdrawGasBudget(ctx context.Context, args []string) (*types.Receipt, error) {

@@ -73,7 +73,7 @@ func (s *lendSession) migrateDeposits(ctx context.Context, args []string) error 
 			keys := schemes[min(int(deposit.KeyVersion), len(schemes)-1)].Keys
 			return s.client.MigrateDeposit(ctx, deposit.OutputId, keys.ComputeMigrationFee(uint64(feeRate)))
 		})
-		if lend.IsRevert(err, "AlreadyMigrated", "DepositNotSpendable", "InvalidMigrationFee", "PositionLiquidatable", "UnexpectedDepositState") {
+		if lend.IsRevert(err, "AlreadyMigrated", "DepositNotSpendable", "InvalidMigrationFee", "MigrationFeeTooLow", "PositionLiquidatable", "UnexpectedDepositState") {
 			s.printLine("Deposit %s is not migrated: %v.", lend.GetOutpoint(deposit), err)
 			refusedCount++
 		} else if err != nil {

@@ -106,8 +106,9 @@ func TestLendCoversOperationAndLiquidation(t *testing.T) {
 	f.requireOutput("transfer 32000 1", "receipt verified")
 	f.requireOutput("grant price-feed 1", "role=price-feed")
 	f.requireOutput("price 35000 --key-file "+f.directory.AccountKeyPath("1"), "price=35000 DUSD")
-	f.requireOutput("revoke price-feed 1", "RoleRevoked")
 	f.requireOutput("liquidate "+output+" "+lendPayeeAddress+" --account 1", "payeeValue=0.96 coin surplusValue=0.04 coin")
+	f.requireOutput("revoke price-feed 1", "RoleRevoked")
+	f.requireOutput("status", "The price is disputed")
 	f.requireOutput("payouts", "surplus: "+f.requireOutput("address 0", "bcrt1q"))
 	f.requireOutput("mint 5", "receipt verified")
 	f.requireOutput("fund 5", "PoolFunded")
@@ -178,17 +179,21 @@ func TestCreateKeyPrintsThePublicPartsAndReplacesNoFile(t *testing.T) {
 // Verifier lets a test choose the external network that the commands see.
 func (f *lendFixture) Verifier() *client.Verifier { return cmp.Or(f.verifier, f.Node.Verifier()) }
 
+func (f *lendFixture) setExternalNetwork(name bitcoin.Network) {
+	network, err := *f.Network, error(nil)
+	network.External.Network = name
+	f.verifier, err = client.LoadVerifier(prooftest.WriteGenesis(f.t, &network))
+	require.NoError(f.t, err)
+}
+
 func TestDeployDerivesThePinAgeFromTheExternalNetwork(t *testing.T) {
 	f := newLendFixture(t)
 	require.NotContains(t, f.requireOutput("status", "max-pin-age: 30s"), "below the default")
 	for _, name := range []bitcoin.Network{bitcoin.Mainnet, bitcoin.Signet, bitcoin.Testnet4} {
-		network, err := *f.Network, error(nil)
-		network.External.Network = name
-		f.verifier, err = client.LoadVerifier(prooftest.WriteGenesis(t, &network))
-		require.NoError(t, err)
+		f.setExternalNetwork(name)
 		f.requireOutput("status", "below the default of 2h30m0s")
 		flag := " --deployment " + filepath.Join(t.TempDir(), "lend.json")
-		f.requireOutput("deploy --max-price-change 20"+flag, "contract:")
+		f.requireOutput("deploy --max-price-change 20 --timelock 48h"+f.formatSeparateKeyFlags()+flag, "contract:")
 		require.Contains(t, f.requireOutput("status"+flag, "max-pin-age: 2h30m0s"), "max-price-change: 20%")
 	}
 }

@@ -21,8 +21,15 @@ func (s *lendSession) printOperations(ctx context.Context, _ []string) error {
 	}
 	var rows [][]any
 	for _, operation := range operations {
+		description := lend.DescribeCall(operation.Input)
+		if vault, isFound := operation.FindAddressArgument("openVault"); isFound {
+			// The sender chose that address, so a failed read must not hide the list.
+			if holder, err := s.reader.GetInitialHolder(ctx, vault); err == nil {
+				description += " initialHolder=" + holder.Hex()
+			}
+		}
 		rows = append(rows, []any{
-			fmt.Sprintf("%x", operation.GetID()), operation.Sender, formatUnixTime(operation.ReadyAt), formatUnixTime(operation.ExpiresAt), lend.DescribeCall(operation.Input),
+			fmt.Sprintf("%x", operation.GetID()), operation.Sender, formatUnixTime(operation.ReadyAt), formatUnixTime(operation.ExpiresAt), description,
 		})
 	}
 	return s.printTable("operations", []string{"OPERATION ID", "SENDER", "READY", "EXPIRES", "CALL"}, rows)

@@ -30,7 +30,7 @@ func newReleasedFixture(t *testing.T, node *lendtest.Node, deploy lendtest.Deplo
 
 func runAtVersions3And4(t *testing.T, test func(*testing.T, *lendFixture)) {
 	t.Run("version 3", func(t *testing.T) { test(t, newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)) })
-	t.Run("version 4", func(t *testing.T) { test(t, newLendFixture(t)) })
+	t.Run("current version", func(t *testing.T) { test(t, newLendFixture(t)) })
 }
 
 // seizeDeposit returns the output of a liquidation with a surplus.
@@ -96,5 +96,5 @@ func TestCommandsWarnOfAnOutdatedContract(t *testing.T) {
 	_, err := f.runCommand("configure --timelock 1h")
 	require.ErrorIs(t, err, lend.ErrContractOutdated)
 	f.requireOutput("upgrade", "Upgraded")
-	require.NotContains(t, f.requireOutput("status", "contract version: 4"), "Warning")
+	require.NotContains(t, f.requireOutput("status", "contract version: 5"), "Warning")
 }

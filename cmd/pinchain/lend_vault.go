@@ -14,7 +14,7 @@ import (
 func (s *lendSession) newLenderVerbs() []*cobra.Command {
 	return append(s.addSafeFlag([]*cobra.Command{
 		s.newTransactionVerb("supply AMOUNT", "Lend tokens through the vault", s.bindAmount((*lend.Client).SupplyTokens)),
-		s.newTransactionVerb("redeem AMOUNT|all", "Withdraw tokens from the vault", s.redeemShares),
+		markLongRunning(s.newTransactionVerb("redeem AMOUNT|all", "Withdraw tokens from the vault", s.redeemShares)),
 	}), s.newQueryVerb("vault [ACCOUNT]", "Show the vault's totals and terms, and the value of an account's shares", s.printVault))
 }
 
@@ -48,19 +48,12 @@ func (s *lendSession) redeemShares(ctx context.Context, args []string) (*types.R
 	return s.bindAmount((*lend.Client).RedeemShares)(ctx, args)
 }
 
-func (s *lendSession) updateVaultTerms(ctx context.Context) (*types.Receipt, error) {
-	state, err := s.client.NewVerifiedReader().GetOpenVault(ctx)
-	if err == nil {
-		err = s.parseSettingFlags(lend.ListVaultSettings(&state.Terms))
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s.client.SetVaultTerms(ctx, state.Terms)
-}
-
 func (s *lendSession) printVault(ctx context.Context, args []string) error {
 	state, err := s.reader.GetOpenVault(ctx)
+	if err != nil {
+		return err
+	}
+	unvestedAmount, err := s.reader.GetUnvestedRecovery(ctx)
 	if err != nil {
 		return err
 	}
@@ -69,6 +62,7 @@ func (s *lendSession) printVault(ctx context.Context, args []string) error {
 	s.printField("pool", lend.FormatAmount(state.PoolBalance))
 	s.printField("total debt", lend.FormatAmount(state.TotalDebt))
 	s.printField("written off", lend.FormatAmount(state.WrittenOffDebt))
+	s.printField("unvested recovery", lend.FormatAmount(unvestedAmount))
 	s.printField("rate with premium", lend.FormatDecimal(big.NewInt(int64(state.InterestRateBps)), lend.PercentDecimals)+"%")
 	for _, setting := range lend.ListVaultSettings(&state.Terms) {
 		s.printField(setting.Name, setting.Format())

@@ -38,6 +38,8 @@ func TestLendersEarnThePremiumAndBearAWriteOff(t *testing.T) {
 	require.Regexp(t, `assets: 30000 DUSD .* written off: 13000\.\d+ DUSD .* debt-ceiling: 31000 DUSD .* value of shares: 1(5000|4999\.9)`, f.requireOutput("vault 1", ""))
 
 	f.requireOutput("repay 2000", "Repaid") // The borrower still owes the debt.
+	f.requireOutput("vault", "unvested recovery: 2000 DUSD")
+	f.AdvanceTime(365 * 24 * time.Hour)
 	f.requireOutput("vault", "assets: 32000 DUSD pool: 32000 DUSD total debt: 0 DUSD")
 	f.requireOutput("pause", "Paused")
 	f.requireError("supply 1 --account 1", "takes no deposit")

@@ -8,6 +8,7 @@ import {DolmenLend} from "../src/lend/DolmenLend.sol";
 import {LendAdministration} from "../src/lend/LendAdministration.sol";
 import {LendCustody} from "../src/lend/LendCustody.sol";
 import {LendProxy} from "../src/lend/LendProxy.sol";
+import {LendTreasury} from "../src/lend/LendTreasury.sol";
 import {BPS_SCALE, RiskParameters, SATOSHIS_PER_COIN} from "../src/lend/LendTypes.sol";
 import {LoanToken} from "../src/lend/LoanToken.sol";
 import {CHEATCODES} from "../src/testing/Cheatcodes.sol";
@@ -42,18 +43,21 @@ abstract contract LendEnvironment {
 
     MockExternalChain public chain = installMockExternalChain();
     LoanToken public token = new LoanToken(address(this));
-    /// @dev These three have the address of the proxy.
+    /// @dev These four have the address of the proxy.
     DolmenLend public lend;
     LendCustody public custody;
     LendAdministration public administration;
-    address internal _custodyModule =
-        CHEATCODES.deployCode("LendCustody.sol", abi.encode(CHEATCODES.deployCode("LendAdministration.sol")));
+    LendTreasury public treasury;
+    address internal _treasuryModule = CHEATCODES.deployCode("LendTreasury.sol", abi.encode(6));
+    address internal _administrationModule = CHEATCODES.deployCode("LendAdministration.sol", abi.encode(_treasuryModule));
+    address internal _custodyModule = CHEATCODES.deployCode("LendCustody.sol", abi.encode(_administrationModule));
     Payment[] internal _payments;
 
     constructor() {
         address implementation = CHEATCODES.deployCode("DolmenLend.sol", abi.encode(_custodyModule));
         address proxy = address(new LendProxy(implementation, _encodeInitializer()));
         (lend, custody, administration) = (DolmenLend(proxy), LendCustody(proxy), LendAdministration(proxy));
+        treasury = LendTreasury(proxy);
         for (uint256 index; index <= ACCOUNT_COUNT; ++index) {
             address holder = index < ACCOUNT_COUNT ? selectAccount(index) : OPERATOR;
             token.mint(holder, type(uint96).max);

@@ -27,6 +27,7 @@ abstract contract LendOperatorHandler is LendEnvironment {
     /// @notice Funded minus withdrawn tokens.
     int256 public netFunding;
     bool internal _isPaused;
+    address private _pauser;
     mapping(bytes32 role => mapping(address account => bool)) private _isGranted;
     address private _upgradedImplementation =
         CHEATCODES.deployCode("LendOperatorHandler.sol:UpgradedLend", abi.encode(_custodyModule));
@@ -41,13 +42,13 @@ abstract contract LendOperatorHandler is LendEnvironment {
 
     function fundPool(uint256 senderSeed, uint48 amountSeed) public {
         uint256 amount = uint256(amountSeed) + 1;
-        bytes memory input = abi.encodeCall(administration.fundPool, (amount));
+        bytes memory input = abi.encodeCall(treasury.fundPool, (amount));
         if (_callRestricted(senderSeed, TREASURER, input)) netFunding += int256(amount);
     }
 
     function withdrawPool(uint256 senderSeed, uint256 amountSeed) external {
         uint256 amount = amountSeed % (token.balanceOf(address(lend)) + 1);
-        bytes memory input = abi.encodeCall(administration.withdrawPool, (OPERATOR, amount));
+        bytes memory input = abi.encodeCall(treasury.withdrawPool, (OPERATOR, amount));
         if (amount != 0 && _callRestricted(senderSeed, TREASURER, input)) netFunding -= int256(amount);
     }
 
@@ -55,7 +56,7 @@ abstract contract LendOperatorHandler is LendEnvironment {
     function togglePause(uint256 senderSeed, uint256 pauseSeed) external {
         if (!_isPaused && pauseSeed % 4 != 1) return;
         bytes memory input = abi.encodeCall(_isPaused ? administration.unpause : administration.pause, ());
-        if (_callRestricted(senderSeed, PAUSER, input)) _isPaused = !_isPaused;
+        if (_callRestricted(senderSeed, PAUSER, input)) (_isPaused, _pauser) = (!_isPaused, _selectSender(senderSeed));
     }
 
     function changeSettings(uint256 senderSeed, uint16 interestRateBps) external {
@@ -71,7 +72,10 @@ abstract contract LendOperatorHandler is LendEnvironment {
         bytes memory input = _isGranted[role][account]
             ? abi.encodeCall(administration.revokeRole, (role, account))
             : abi.encodeCall(administration.grantRole, (role, account));
-        if (_callRestricted(senderSeed, ADMIN, input)) _isGranted[role][account] = !_isGranted[role][account];
+        if (!_callRestricted(senderSeed, ADMIN, input)) return;
+        _isGranted[role][account] = !_isGranted[role][account];
+        if (role == PAUSER && account == _pauser) _isPaused = false;
+        require(lend.paused() == _isPaused, "pause: it must end exactly if its sender loses the role");
     }
 
     function upgradeImplementation(uint256 senderSeed, bytes32 word) external {
@@ -87,7 +91,7 @@ abstract contract LendOperatorHandler is LendEnvironment {
 
     /// @dev `input` must be valid, so that the call succeeds exactly if its sender has `role`.
     function _callRestricted(uint256 senderSeed, bytes32 role, bytes memory input) private returns (bool succeeded) {
-        address sender = senderSeed % 2 == 0 ? OPERATOR : selectAccount(senderSeed / 2);
+        address sender = _selectSender(senderSeed);
         succeeded = _callLend(sender, input);
         require(succeeded == (sender == OPERATOR || _isGranted[role][sender]), "access control: success differs from the role");
     }
@@ -104,5 +108,9 @@ abstract contract LendOperatorHandler is LendEnvironment {
         bytes memory script = lend.getDepositScript(OPERATOR, administration.getKeyVersion());
         bool isPaused = lend.paused();
         return keccak256(abi.encode(administration.getToken(), administration.getParameters(), isPaused, price, age, script));
+    }
+
+    function _selectSender(uint256 seed) private pure returns (address) {
+        return seed % 2 == 0 ? OPERATOR : selectAccount(seed / 2);
     }
 }

@@ -26,8 +26,8 @@ contract LendSingleRoleTest is LendEnvironment {
         lend.claimDeposit(_borrower, 0, _payments[0].txid, 0);
         _requireSuccess(_borrower, abi.encodeCall(lend.borrow, (10_000e6)));
         _vault = LendVault(CHEATCODES.deployCode("LendVault.sol", abi.encode(lend, token, selectAccount(1))));
-        _requireSuccess(OPERATOR, abi.encodeCall(administration.openVault, (address(_vault))));
-        administration.countDebts(1);
+        _requireSuccess(OPERATOR, abi.encodeCall(treasury.openVault, (address(_vault))));
+        treasury.countDebts(1);
         _requireSuccess(OPERATOR, abi.encodeCall(administration.addCustodianKey, (NEXT_KEY)));
         _requireSuccess(OPERATOR, abi.encodeCall(administration.grantRole, (administration.PRICE_FEED_ROLE(), FEEDER)));
         _requireSuccess(OPERATOR, abi.encodeCall(administration.setPriceQuorum, (2)));
@@ -66,19 +66,19 @@ contract LendSingleRoleTest is LendEnvironment {
             bytes32 outputId = deposits[index].outputId;
             _requireSuccess(borrower, abi.encodeCall(lend.liquidate, (outputId, type(uint256).max, PAYEE_SCRIPT)));
         }
-        require(administration.getVault().writtenOffDebt == 0, "write-off: the borrower caused it");
-        _requireSuccess(OPERATOR, abi.encodeCall(administration.writeOffDebt, (borrower)));
-        require(administration.getVault().writtenOffDebt > 34_000e6, "write-off: the admin's call had no effect");
+        require(treasury.getVault().writtenOffDebt == 0, "write-off: the borrower caused it");
+        _requireSuccess(OPERATOR, abi.encodeCall(treasury.writeOffDebt, (borrower)));
+        require(treasury.getVault().writtenOffDebt > 34_000e6, "write-off: the admin's call had no effect");
     }
 
     function testNoRoleWithdrawsThePoolOfAVault() external {
-        require(!_callLend(OPERATOR, abi.encodeCall(administration.withdrawPool, (OPERATOR, 1))), "withdrawPool succeeded");
-        require(!_callLend(OPERATOR, abi.encodeCall(administration.payLender, (OPERATOR, 1))), "payLender succeeded");
-        require(!_callLend(OPERATOR, abi.encodeCall(administration.writeOffDebt, (_borrower))), "writeOffDebt succeeded");
+        require(!_callLend(OPERATOR, abi.encodeCall(treasury.withdrawPool, (OPERATOR, 1))), "withdrawPool succeeded");
+        require(!_callLend(OPERATOR, abi.encodeCall(treasury.payLender, (OPERATOR, 1))), "payLender succeeded");
+        require(!_callLend(OPERATOR, abi.encodeCall(treasury.writeOffDebt, (_borrower))), "writeOffDebt succeeded");
         (bool succeeded, ) = address(_vault).call(abi.encodeCall(_vault.mintInitialShares, ()));
         require(!succeeded, "mintInitialShares succeeded for another caller than the contract");
         uint256 shareCount = _vault.totalSupply();
-        administration.countDebts(1);
+        treasury.countDebts(1);
         require(_vault.totalSupply() == shareCount, "countDebts minted the initial shares again");
     }
 
@@ -98,8 +98,7 @@ contract LendSingleRoleTest is LendEnvironment {
 
     function testNoModuleCanBeInitializedOrUpgradedDirectly() external {
         address implementation = CHEATCODES.deployCode("DolmenLend.sol", abi.encode(_custodyModule));
-        address lastModule = CHEATCODES.deployCode("LendAdministration.sol");
-        address[4] memory targets = [address(lend), implementation, _custodyModule, lastModule];
+        address[5] memory targets = [address(lend), implementation, _custodyModule, _administrationModule, _treasuryModule];
         bytes[2] memory inputs = [_encodeInitializer(), abi.encodeCall(lend.upgradeToAndCall, (implementation, ""))];
         for (uint256 index; index < targets.length * inputs.length; ++index) {
             CHEATCODES.prank(OPERATOR);
@@ -116,7 +115,8 @@ contract LendSingleRoleTest is LendEnvironment {
         bytes memory attachedInput = abi.encodeCall(administration.pause, ());
         bytes memory otherInput = abi.encodeCall(lend.upgradeToAndCall, (implementation, attachedInput));
         require(!_callLend(OPERATOR, otherInput), "upgrade: it ran a call that was not scheduled");
-        require(!_callLend(FEEDER, abi.encodeCall(administration.authorizeUpgrade, (keccak256(input)))), "upgrade: no role");
+        otherInput = abi.encodeCall(administration.authorizeCall, (administration.UPGRADER_ROLE(), keccak256(input)));
+        require(!_callLend(FEEDER, otherInput), "upgrade: no role");
         _requireSuccess(OPERATOR, input);
     }
 

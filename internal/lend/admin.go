@@ -16,6 +16,7 @@ import (
 )
 
 // SetPrice needs RolePriceFeed. Version 1 bounds no change, so for it c applies the default bound to the last price.
+// From version 5, the error PriceChangeTooLarge follows a successful transaction, which has made the price disputed.
 func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
 	versions, err := pollNodes(ctx, c.node, func(ctx context.Context, node Node) (uint8, error) {
 		return NewReader(node, Deployment{Lend: c.Deployment.Lend}).GetVersion(ctx)
@@ -32,7 +33,17 @@ func (c *Client) SetPrice(ctx context.Context, price *big.Int) (*types.Receipt, 
 	if err != nil {
 		return nil, err
 	}
-	return c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+	receipt, err := c.sendToLend(ctx, lendBinding.PackSetPrice(price))
+	if err != nil || receipt == nil {
+		return nil, err
+	}
+	for _, log := range receipt.Logs {
+		if refusal, err := lendBinding.UnpackPriceRefusedEvent(log); err == nil {
+			return nil, fmt.Errorf("%w; loans and liquidations are stopped until then, or until a price within the bound",
+				newRevertError("PriceChangeTooLarge", argumentsByName{"price": refusal.Price, "referencePrice": refusal.ReferencePrice}))
+		}
+	}
+	return receipt, nil
 }
 
 func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
@@ -46,7 +57,8 @@ func (c *Client) checkPriceChange(ctx context.Context, price *big.Int) error {
 	return err
 }
 
-// ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, and RolePriceFeed or ApproveForcedPrice.
+// ForcePrice is SetPrice without the bound on the change. It needs RoleAdmin, and ApproveForcedPrice by another account.
+// Without a timelock and with a quorum of 1, RolePriceFeed replaces that approval.
 // Versions 2 and 3 need only RoleAdmin, and version 1 only RolePriceFeed.
 func (c *Client) ForcePrice(ctx context.Context, price *big.Int) (*types.Receipt, error) {
 	receipt, err := c.sendToLend(ctx, lendBinding.PackForcePrice(price))
@@ -66,7 +78,7 @@ func (c *Client) FundPool(ctx context.Context, amount *big.Int) (*types.Receipt,
 	return c.sendWithAllowance(ctx, amount, lendBinding.PackFundPool(amount))
 }
 
-// WithdrawPool needs RoleTreasurer.
+// WithdrawPool needs RoleTreasurer, and waits for the timelock.
 func (c *Client) WithdrawPool(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackWithdrawPool(recipient, amount))
 }
@@ -141,7 +153,7 @@ func (c *Client) GrantRole(ctx context.Context, role Role, account common.Addres
 	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
 }
 
-// RevokeRole needs RoleAdmin.
+// RevokeRole needs RoleAdmin. A guardian can confirm a revocation that an admin has scheduled.
 func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))
 }
@@ -156,7 +168,7 @@ func (c *Client) SetPriceQuorum(ctx context.Context, quorum uint8) (*types.Recei
 	return c.sendToVersion4(ctx, lendBinding.PackSetPriceQuorum(quorum))
 }
 
-// SetFeeRate sets the external fee of later payouts, in satoshis per virtual byte. It needs RolePriceFeed.
+// SetFeeRate reports the external fee of later payouts, in satoshis per virtual byte. It needs RolePriceFeed.
 func (c *Client) SetFeeRate(ctx context.Context, feeRate uint16) (*types.Receipt, error) {
 	return c.sendToVersion4(ctx, lendBinding.PackSetFeeRate(feeRate))
 }
@@ -180,4 +192,28 @@ func (r *Reader) GetFeeRate(ctx context.Context) (uint16, FeeRateBounds, error) 
 // GetPriceQuorum needs FixedPaymentVersion.
 func (r *Reader) GetPriceQuorum(ctx context.Context) (uint8, error) {
 	return readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetPriceQuorum(), lendBinding.UnpackGetPriceQuorum)
+}
+
+// GetFeeRateReport returns the last fee rate that feeder has reported, or 0, and its age in seconds. Below
+// SingleKeySafeVersion each report applies and none expires, so the result is the contract's rate with an age of 0.
+func (r *Reader) GetFeeRateReport(ctx context.Context, feeder common.Address) (contracts.GetFeeRateReportOutput, error) {
+	report, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetFeeRateReport(feeder), lendBinding.UnpackGetFeeRateReport)
+	if IsRevert(err, "") {
+		report.FeeRate, _, err = r.GetFeeRate(ctx)
+	}
+	return report, err
+}
+
+// IsPriceDisputed reports whether the contract refuses all that needs a price, because the feeds contradict it.
+func (r *Reader) IsPriceDisputed(ctx context.Context) (bool, error) {
+	return readAddedView(ctx, r, lendBinding.PackIsPriceDisputed(), lendBinding.UnpackIsPriceDisputed, false)
+}
+
+// GetMinConfirmations returns the confirmations at the pin that a deposit needs.
+func (r *Reader) GetMinConfirmations(ctx context.Context) (uint32, error) {
+	count, err := readAddedView(ctx, r, lendBinding.PackGetMinConfirmations(), lendBinding.UnpackGetMinConfirmations, big.NewInt(MinConfirmations))
+	if err != nil {
+		return 0, err
+	}
+	return uint32(count.Uint64()), nil
 }

@@ -38,7 +38,7 @@ func (c *Client) LiquidateBatches(ctx context.Context, batches [][]contracts.Sei
 func (r *Reader) CheckLiquidationsResumed(ctx context.Context) error {
 	// These checks precede the lookup of the deposit.
 	_, err := r.node.CallContract(ctx, ethereum.CallMsg{To: &r.Deployment.Lend, Data: lendBinding.PackLiquidate(common.Hash{}, common.Big0, nil)}, nil)
-	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePrice", "StalePin", "PinCatchingUp", "LiquidationGracePeriod") {
+	if err = convertRevert(err); IsRevert(err, "EnforcedPause", "StalePrice", "DisputedPrice", "StalePin", "PinCatchingUp", "LiquidationGracePeriod") {
 		return err
 	}
 	return nil

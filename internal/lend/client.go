@@ -95,8 +95,8 @@ func (c *Client) AuditInBatches(ctx context.Context, accounts []common.Address, 
 	return err
 }
 
-// ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and is too
-// small for a claim. The contract refuses a larger one as an UnknownDeposit.
+// ReleaseSmallOutput irrevocably orders the payout of an output that pays a deposit address of c, and cannot be
+// claimed: it is too small, its key is retired, or the contract is paused. The contract refuses another one as an UnknownDeposit.
 func (c *Client) ReleaseSmallOutput(ctx context.Context, keyVersion uint8, outpoint wire.OutPoint, payeeScript []byte) (*types.Receipt, error) {
 	receipt, err := c.sendToLend(ctx, lendBinding.PackReleaseSmallOutput(keyVersion, bitcoin.ToDisplayOrder(outpoint.Hash), outpoint.Index, payeeScript))
 	if IsRevert(err, "") {
@@ -134,11 +134,6 @@ func (c *Client) ProvePayout(ctx context.Context, id bitcoin.OutputID, height bi
 // TransferTokens sends loan tokens to recipient.
 func (c *Client) TransferTokens(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
 	return c.sendToToken(ctx, tokenBinding.PackTransfer(recipient, amount))
-}
-
-// MintTokens issues loan tokens to recipient. Only the token's owner may.
-func (c *Client) MintTokens(ctx context.Context, recipient common.Address, amount *big.Int) (*types.Receipt, error) {
-	return c.sendToToken(ctx, tokenBinding.PackMint(recipient, amount))
 }
 
 func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {

@@ -69,9 +69,19 @@ type Parameters struct {
 	Token *common.Address
 	// PoolAmount is minted into the pool, unless Token is set.
 	PoolAmount *big.Int
-	Price      *big.Int
-	// ReleasedCode is empty, or the hex creation code of an implementation below version 4, which has no modules.
-	ReleasedCode string
+	// Allocations are minted too, unless Token is set.
+	Allocations []Allocation
+	Price       *big.Int
+	// ConfirmationDepth is that of the network. Deploy sets it.
+	ConfirmationDepth uint32
+	// ReleasedCodes is empty, or replaces implementationCodes with those of an earlier version.
+	ReleasedCodes []string
+}
+
+// Allocation is an initial balance of a new token.
+type Allocation struct {
+	Account common.Address
+	Amount  *big.Int
 }
 
 // DefaultParameters is NewParameters for a single key on the simulated external chain.
@@ -160,20 +170,27 @@ type Call struct {
 	Value *big.Int
 }
 
-// implementationCodes creates the modules of the contract. The constructor of each but the first takes the one before it.
-var implementationCodes = []string{contracts.LendAdministrationMetaData.Bin, contracts.LendCustodyMetaData.Bin, contracts.DolmenLendMetaData.Bin}
+// implementationCodes creates the modules of the contract. The constructor of the first takes the confirmation depth,
+// and that of each other takes the one before it.
+var implementationCodes = []string{
+	contracts.LendTreasuryMetaData.Bin, contracts.LendAdministrationMetaData.Bin, contracts.LendCustodyMetaData.Bin, contracts.DolmenLendMetaData.Bin,
+}
 
-// buildModuleCreation returns the call that creates implementationCodes[index].
-func buildModuleCreation(index int, previousModule common.Address) Call {
-	code := common.FromHex(implementationCodes[index])
-	if index > 0 {
-		code = append(code, lendBinding.PackConstructor(previousModule)...)
+// createModules passes the creation of each of codes to create, and returns the address of the last.
+func createModules(codes []string, confirmationDepth uint32, create func(Call) (common.Address, error)) (module common.Address, err error) {
+	// The first constructor of an earlier version ignores its argument.
+	argument := contracts.NewLendTreasury().PackConstructor(big.NewInt(int64(confirmationDepth)))
+	for _, code := range codes {
+		if module, err = create(Call{Data: append(common.FromHex(code), argument...)}); err != nil {
+			return module, err
+		}
+		argument = lendBinding.PackConstructor(module)
 	}
-	return Call{Data: code}
+	return module, nil
 }
 
 // PlanDeployment returns the calls that deployer sends, with consecutive nonces from firstNonce, and
-// the deployment that results. The first treasurer owns a new token.
+// the deployment that results. The contract owns a new token.
 func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Parameters) ([]Call, Deployment) {
 	var calls []Call
 	addCreation := func(call Call) common.Address {
@@ -186,22 +203,22 @@ func PlanDeployment(deployer common.Address, firstNonce uint64, parameters Param
 	} else {
 		token = addCreation(Call{Data: append(common.FromHex(contracts.LoanTokenMetaData.Bin), tokenBinding.PackConstructor(deployer)...)})
 	}
-	var implementation common.Address
-	if parameters.ReleasedCode != "" {
-		implementation = addCreation(Call{Data: common.FromHex(parameters.ReleasedCode)})
-	} else {
-		for index := range implementationCodes {
-			implementation = addCreation(buildModuleCreation(index, implementation))
-		}
+	codes := implementationCodes
+	if parameters.ReleasedCodes != nil {
+		codes = parameters.ReleasedCodes
 	}
+	implementation, _ := createModules(codes, parameters.ConfirmationDepth, func(call Call) (common.Address, error) { return addCreation(call), nil })
 	custodianKey := parameters.Keys.Encode()
 	initializerCall := lendBinding.PackInitialize(deployer, token, custodianKey, parameters.Risk)
 	proxyArguments := contracts.NewLendProxy().PackConstructor(implementation, initializerCall)
 	proxy := addCreation(Call{Data: append(common.FromHex(contracts.LendProxyMetaData.Bin), proxyArguments...)})
 	if parameters.Token == nil {
-		calls = append(calls, Call{To: &token, Data: tokenBinding.PackMint(proxy, parameters.PoolAmount)})
-		if treasurers := parameters.HoldersByRole[RoleTreasurer]; len(treasurers) > 0 {
-			calls = append(calls, Call{To: &token, Data: tokenBinding.PackTransferOwnership(treasurers[0])})
+		for _, allocation := range append([]Allocation{{proxy, parameters.PoolAmount}}, parameters.Allocations...) {
+			calls = append(calls, Call{To: &token, Data: tokenBinding.PackMint(allocation.Account, allocation.Amount)})
+		}
+		// An earlier version cannot mint.
+		if parameters.ReleasedCodes == nil {
+			calls = append(calls, Call{To: &token, Data: tokenBinding.PackTransferOwnership(proxy)})
 		}
 	}
 	for _, input := range parameters.planConfiguration(deployer) {
@@ -222,20 +239,32 @@ func (p Parameters) planConfiguration(deployer common.Address) [][]byte {
 	if p.PriceQuorum != 1 {
 		inputs = append(inputs, lendBinding.PackSetPriceQuorum(p.PriceQuorum))
 	}
-	var renunciations [][]byte
+	var lastInputs [][]byte
 	for _, role := range Roles {
 		holders, isAssigned := p.HoldersByRole[role]
+		isRenounced := isAssigned && role != RoleGuardian && !slices.Contains(holders, deployer)
+		if renunciation := lendBinding.PackRenounceRole(role, deployer); isRenounced && role == RoleAdmin {
+			lastInputs = append(lastInputs, renunciation)
+		} else if isRenounced {
+			inputs = append(inputs, renunciation)
+		}
 		for _, holder := range holders {
 			inputs = append(inputs, lendBinding.PackGrantRole(role, holder))
-		}
-		if isAssigned && role != RoleGuardian && !slices.Contains(holders, deployer) {
-			renunciations = append(renunciations, lendBinding.PackRenounceRole(role, deployer))
 		}
 	}
 	if p.TimelockSeconds != 0 {
 		inputs = append(inputs, lendBinding.PackSetTimelock(p.TimelockSeconds))
 	}
-	return append(inputs, renunciations...)
+	return append(inputs, lastInputs...)
+}
+
+// ListHolders returns the accounts that have role after deployer has deployed p.
+func (p Parameters) ListHolders(role Role, deployer common.Address) []common.Address {
+	holders, isAssigned := p.HoldersByRole[role]
+	if !isAssigned && role != RoleGuardian {
+		return []common.Address{deployer}
+	}
+	return holders
 }
 
 // Deploy sends the calls of PlanDeployment from the account of operatorKey.
@@ -245,6 +274,7 @@ func Deploy(ctx context.Context, node Node, operatorKey *ecdsa.PrivateKey, param
 			return Deployment{}, err
 		}
 	}
+	parameters.ConfirmationDepth = node.Verifier().ConfirmationDepth()
 	operator := newSender(node, operatorKey)
 	// The first call does not depend on its nonce.
 	calls, _ := PlanDeployment(operator.address, 0, parameters)

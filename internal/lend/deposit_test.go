@@ -11,6 +11,8 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 func TestClaimNeedsSixConfirmationsAndCreditsOnce(t *testing.T) {
@@ -192,4 +194,27 @@ func TestEvictingAnImpairedDepositDoesNotHideItFromLiquidators(t *testing.T) {
 	f.requireSuccess(f.thirdParty.ReinstateDeposit(ctx, large.getID(0)))
 	f.requireRevert("UnexpectedDepositState")(f.borrower.ReinstateDeposit(ctx, large.getID(0)))
 	require.EqualValues(t, coin+31*10_000, f.getPosition().Collateral)
+}
+
+func TestDepositNeedsTheConfirmationDepthOfTheNetwork(t *testing.T) {
+	const depth = 9
+	for name, deploy := range map[string]lendtest.Deployer{"new": lend.Deploy, "upgraded": lendtest.DeployVersion4} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureAtNode(t, lendtest.NewCustomNode(t, func(genesis *protocol.Genesis) { genesis.External.ConfirmationDepth = depth }), deploy)
+			if name == "upgraded" {
+				f.requireSuccess(f.operator.UpgradeContract(t.Context()))
+				require.True(t, lend.IsRevert(f.operator.CheckLiquidationsResumed(t.Context()), "LiquidationGracePeriod"))
+			}
+			deposit := f.newPayment(coin)
+			f.MineBlocks(depth-1, deposit.MsgTx)
+			f.requireRevert("InsufficientConfirmations")(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+			f.MineBlocks(1)
+			f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
+			f.MineBranch(f.External.MineEmptyBlocks(deposit.parent, 2), depth-1, deposit.MsgTx)
+			require.Zero(t, f.getPosition().Collateral)
+			count, err := f.operator.GetMinConfirmations(t.Context())
+			require.NoError(t, err)
+			require.EqualValues(t, depth, count)
+		})
+	}
 }

@@ -40,7 +40,12 @@ func newFixture(t testing.TB) *fixture { return newVersionFixture(t, lend.Deploy
 
 func newVersionFixture(t testing.TB, deploy lendtest.Deployer) *fixture {
 	t.Helper()
-	f := &fixture{Node: lendtest.NewNode(t), t: t, parameters: lend.DefaultParameters(custodianKey.PubKey())}
+	return newFixtureAtNode(t, lendtest.NewNode(t), deploy)
+}
+
+func newFixtureAtNode(t testing.TB, node *lendtest.Node, deploy lendtest.Deployer) *fixture {
+	t.Helper()
+	f := &fixture{Node: node, t: t, parameters: lend.DefaultParameters(custodianKey.PubKey())}
 	f.parameters.Risk.InterestRateBps = 0
 	var err error
 	f.deployment, err = deploy(t.Context(), f.Node, f.Accounts[0].Key, f.parameters)

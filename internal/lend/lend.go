@@ -18,7 +18,7 @@ import (
 const (
 	// MaxPositionDeposits is the contract's limit on the deposits in one position.
 	MaxPositionDeposits = 32
-	// MinConfirmations is the confirmations at the pin that a deposit needs.
+	// MinConfirmations is the lower bound of Reader.GetMinConfirmations.
 	MinConfirmations = 6
 )
 

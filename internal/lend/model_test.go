@@ -56,7 +56,8 @@ func newPositionModel(t *testing.T, r *rapid.T) *positionModel {
 	m.parameters.Risk.MaxPinAge = 3600
 	m.ExecuteCalls(0, &m.deployment.Lend, binding.PackSetParameters(m.parameters.Risk))
 	approval := token.PackApprove(m.deployment.Lend, abi.MaxUint256)
-	m.ExecuteCalls(0, &m.deployment.Token, approval, token.PackMint(m.operator.Address(), m.parameters.PoolAmount))
+	m.ExecuteCalls(0, &m.deployment.Token, approval)
+	m.ExecuteCalls(0, &m.deployment.Lend, binding.PackMintTokens(m.operator.Address(), m.parameters.PoolAmount))
 	m.ExecuteCalls(1, &m.deployment.Token, approval)
 	var transactions []*wire.MsgTx
 	for _, value := range rapid.SliceOfN(rapid.Int64Range(10_000, coin), 6, 6).Draw(r, "values") {

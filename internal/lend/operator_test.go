@@ -43,6 +43,7 @@ func TestEachRolePermitsOnlyItsOperations(t *testing.T) {
 		lend.RoleTreasurer: {
 			func() (*types.Receipt, error) { return c.WithdrawPool(ctx, c.Address(), common.Big1) },
 			func() (*types.Receipt, error) { return c.FundPool(ctx, common.Big1) },
+			func() (*types.Receipt, error) { return c.MintTokens(ctx, c.Address(), common.Big1) },
 		},
 		lend.RolePauser: {
 			func() (*types.Receipt, error) { return c.Pause(ctx) },
@@ -65,7 +66,6 @@ func TestEachRolePermitsOnlyItsOperations(t *testing.T) {
 		}
 		f.requireSuccess(f.operator.RevokeRole(ctx, grantedRole, c.Address()))
 	}
-	f.requireRevert("OwnableUnauthorizedAccount")(c.MintTokens(ctx, c.Address(), common.Big1))
 }
 
 func TestPauseKeepsRepaymentsAndRechecksAvailable(t *testing.T) {

@@ -129,10 +129,14 @@ func (r *Reader) GetSuccessor(ctx context.Context, migration contracts.PayoutVie
 // ComputeMigrationFee returns what a deposit of s pays for its migration at feeRate satoshis per virtual byte, with AnchorValue.
 func (s KeySet) ComputeMigrationFee(feeRate uint64) uint64 {
 	// The marker and flag, the item count, and the script with a length prefix of up to 3 bytes.
-	witnessBytes := 2 + 1 + 3 + len(DepositScheme{Keys: s}.BuildWitnessScript(common.Address{})) + maxSignatureBytes*s.Signers.Threshold
+	witnessBytes := 2 + 1 + 3 + len(DepositScheme{Keys: s}.BuildWitnessScript(common.Address{}))
+	signatureBytes := maxSignatureBytes * s.Signers.Threshold
 	if !s.IsSingleKey() {
 		witnessBytes += 1 + 1 + common.HashLength // The dummy element and the commitment.
+		// The cold keys' witness has an empty item for each signer's signature, and a second dummy element.
+		signatureBytes = max(signatureBytes, maxSignatureBytes*s.Cold.Threshold+s.Signers.Threshold+1)
 	}
+	witnessBytes += signatureBytes
 	return AnchorValue + feeRate*uint64(migrationBaseBytes+(witnessBytes+3)/4)
 }
 

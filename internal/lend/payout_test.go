@@ -165,7 +165,7 @@ func TestRecordedOutcomeOutlastsTheSpentWindowButNotItsBlock(t *testing.T) {
 func TestSignedPaymentHasTheFeeRateOfItsCreation(t *testing.T) {
 	const feeRate = 20
 	f, ctx := newFixture(t), t.Context()
-	for _, signerKeys := range [][]*btcec.PrivateKey{{custodianKey}, lendtest.DeriveKeys(0).Signers[1:]} {
+	for _, signerKeys := range [][]*btcec.PrivateKey{{custodianKey}, lendtest.DeriveKeys(0).Cold[1:]} { // The largest witnesses.
 		deposit := f.confirmPayment(coin)
 		f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
 		f.requireSuccess(f.operator.SetFeeRate(ctx, feeRate))

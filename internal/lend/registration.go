@@ -2,11 +2,13 @@ package lend
 
 import (
 	"context"
+	"errors"
 	"math/big"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -77,6 +79,22 @@ func (c *Client) ConfigureGasGrants(ctx context.Context, terms contracts.GasGran
 		return nil, err
 	}
 	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackUpdateGasGrantTerms(terms), Value: addedWei})
+}
+
+// UpdateGasGrants is ConfigureGasGrants with the result of edit for the current terms, which it reads from a verified
+// receipt. From SingleKeySafeVersion on, the contract refuses the call if they have changed since.
+func (c *Client) UpdateGasGrants(ctx context.Context, edit func(*contracts.GasGrantTerms), addedWei *big.Int) (*types.Receipt, error) {
+	version, versionErr := c.NewVerifiedReader().GetVersion(ctx)
+	grants, grantsErr := c.NewVerifiedReader().GetGasGrants(ctx)
+	if err := errors.Join(versionErr, grantsErr); err != nil {
+		return nil, err
+	}
+	expectedHash := crypto.Keccak256Hash(lendBinding.PackUpdateGasGrantTerms(grants.Terms)[selectorBytes:])
+	edit(&grants.Terms)
+	if version < SingleKeySafeVersion {
+		return c.ConfigureGasGrants(ctx, grants.Terms, addedWei)
+	}
+	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackReplaceGasGrantTerms(expectedHash, grants.Terms), Value: addedWei})
 }
 
 // WithdrawGasBudget returns wei of the budget of the gas grants to the caller.

@@ -14,7 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/reconcile"
 )
 
-const migrationFee = 300
+const migrationFee = 500
 
 // addKey makes a new key version the one of f.scheme.
 func (f *fixture) addKey() {
@@ -155,7 +155,7 @@ func TestMigrationFeeIsBoundedAndCausesNoLiquidation(t *testing.T) {
 	f.requireSuccess(f.borrowTokens(32_000))
 	f.requireRevert("AlreadyMigrated")(f.operator.MigrateDeposit(ctx, id, migrationFee))
 	f.addKey()
-	f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, id, lend.AnchorValue))
+	f.requireRevert("MigrationFeeTooLow")(f.operator.MigrateDeposit(ctx, id, lend.AnchorValue))
 	f.requireRevert("InvalidMigrationFee")(f.operator.MigrateDeposit(ctx, id, coin/10+1))
 	f.setPrice(40_000) // exactly at the threshold
 	f.requireRevert("PositionLiquidatable")(f.operator.MigrateDeposit(ctx, id, migrationFee))

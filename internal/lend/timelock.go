@@ -1,6 +1,7 @@
 package lend
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 )
+
+const selectorBytes = 4
 
 // Operation is a call that its sender has scheduled, and may send between ReadyAt and ExpiresAt.
 type Operation struct{ contracts.Operation }
@@ -51,9 +54,18 @@ func (r *Reader) FindScheduledOperation(receipt *types.Receipt) *contracts.Dolme
 	return nil
 }
 
-// findScheduledInput returns the input of a call of functionName that the account of c has scheduled, or nil. It skips
+// FindAddressArgument returns the first argument of a call of functionName, which must be an address.
+func (o Operation) FindAddressArgument(functionName string) (address common.Address, isFound bool) {
+	if o.GetFunctionName() != functionName || len(o.Input) < selectorBytes+wordBytes {
+		return address, false
+	}
+	return common.BytesToAddress(o.Input[selectorBytes : selectorBytes+wordBytes]), true
+}
+
+// listScheduledAddresses returns the results of FindAddressArgument for the operations of the account of c. It skips
 // an operation that has expired, or that a disabled timelock would never delete: either may name outdated code.
-func (c *Client) findScheduledInput(ctx context.Context, functionName string) ([]byte, error) {
+// packInput must reproduce the whole input.
+func (c *Client) listScheduledAddresses(ctx context.Context, functionName string, packInput func(common.Address) []byte) (addresses []common.Address, _ error) {
 	operations, err := c.NewVerifiedReader().ListOperations(ctx)
 	if err != nil || len(operations) == 0 {
 		return nil, err
@@ -66,11 +78,12 @@ func (c *Client) findScheduledInput(ctx context.Context, functionName string) ([
 		return nil, err
 	}
 	for _, operation := range operations {
-		if operation.Sender == c.getCaller() && operation.GetFunctionName() == functionName && head.Time < operation.ExpiresAt.Uint64() {
-			return operation.Input, nil
+		address, isFound := operation.FindAddressArgument(functionName)
+		if isFound && operation.Sender == c.getCaller() && head.Time < operation.ExpiresAt.Uint64() && bytes.Equal(operation.Input, packInput(address)) {
+			addresses = append(addresses, address)
 		}
 	}
-	return nil, nil
+	return addresses, nil
 }
 
 // SetTimelock needs RoleAdmin, and waits for the current delay.

@@ -48,7 +48,8 @@ func TestEveryGainOfPowerWaitsForTheTimelock(t *testing.T) {
 	for name, send := range map[string]sendFunc{
 		"addCustodianKey": func() (*types.Receipt, error) { return c.AddCustodianKey(ctx, lendtest.DeriveKeys(2).Set) },
 		"grantRole":       func() (*types.Receipt, error) { return c.GrantRole(ctx, lend.RolePauser, f.borrower.Address()) },
-		"revokeRole":      func() (*types.Receipt, error) { return c.RevokeRole(ctx, lend.RoleGuardian, f.thirdParty.Address()) },
+		"mintTokens":      func() (*types.Receipt, error) { return c.MintTokens(ctx, c.Address(), common.Big1) },
+		"withdrawPool":    func() (*types.Receipt, error) { return c.WithdrawPool(ctx, c.Address(), common.Big1) },
 		"setParameters":   func() (*types.Receipt, error) { return c.SetParameters(ctx, f.parameters.Risk) },
 		"replaceParameters": func() (*types.Receipt, error) {
 			return c.UpdateParameters(ctx, func(*contracts.RiskParameters) error { return nil })
@@ -93,6 +94,8 @@ func TestOperationNeedsItsSenderAndTheRoleAtBothTimes(t *testing.T) {
 	f.requireScheduled(secondAdmin.SetTimelock(ctx, 0))
 	f.AdvanceTime(time.Minute)
 	f.requireScheduled(f.operator.SetTimelock(ctx, 0))
+	f.requireScheduled(f.operator.RevokeRole(ctx, lend.RoleAdmin, secondAdmin.Address()))
+	f.AdvanceTime(time.Minute)
 	f.requireExecuted(f.operator.RevokeRole(ctx, lend.RoleAdmin, secondAdmin.Address()))
 	f.requireRevert("AccessControlUnauthorizedAccount")(secondAdmin.SetTimelock(ctx, 0))
 }
@@ -105,8 +108,10 @@ func TestGuardianCancelsAnyOperationExceptTheRevocationOfAGuardian(t *testing.T)
 	f.requireRevert("OperationNotScheduled")(f.operator.CancelOperation(ctx, id))
 
 	revocationID := f.requireScheduled(f.operator.RevokeRole(ctx, lend.RoleGuardian, f.thirdParty.Address()))
-	f.requireRevert("AccessControlUnauthorizedAccount")(f.thirdParty.CancelOperation(ctx, revocationID))
-	f.AdvanceTime(timelockDelay)
+	f.requireRevert("OwnRevocation")(f.thirdParty.CancelOperation(ctx, revocationID))
+	f.AdvanceTime(timelockDelay - time.Minute)
+	f.requireRevert("OperationNotReady")(f.operator.RevokeRole(ctx, lend.RoleGuardian, f.thirdParty.Address()))
+	f.AdvanceTime(time.Minute)
 	f.requireExecuted(f.operator.RevokeRole(ctx, lend.RoleGuardian, f.thirdParty.Address()))
 	id = f.requireScheduled(f.operator.GrantRole(ctx, lend.RoleGuardian, f.borrower.Address()))
 	f.requireRevert("AccessControlUnauthorizedAccount")(f.thirdParty.CancelOperation(ctx, id))
@@ -168,9 +173,12 @@ func TestProposalHasTheCallsThatItsSenderMustSend(t *testing.T) {
 		return last, nil
 	}
 	fund := func(c *lend.Client) (*types.Receipt, error) { return c.FundPool(ctx, big.NewInt(7)) }
-	f.requireSuccess(sendProposal(func(c *lend.Client) (*types.Receipt, error) {
+	mint := func(c *lend.Client) (*types.Receipt, error) {
 		return c.MintTokens(ctx, f.operator.Address(), big.NewInt(7))
-	}))
+	}
+	f.requireScheduled(sendProposal(mint))
+	f.AdvanceTime(timelockDelay)
+	f.requireExecuted(sendProposal(mint))
 	requireOneEvent(t, f.requireSuccess(sendProposal(fund)), binding.UnpackPoolFundedEvent)
 
 	upgrade := func(c *lend.Client) (*types.Receipt, error) { return c.UpgradeContract(ctx) }

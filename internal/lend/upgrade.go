@@ -14,6 +14,7 @@ import (
 // account has already scheduled an upgrade, it sends that one instead. It then lists knownAccounts in the contract.
 // From version 1 it also lists the accounts in the nodes' events, and needs knownAccounts if those are pruned.
 // It needs RoleUpgrader, and can be repeated. The caller runs CheckUpgradable first.
+// If its account owns the token, it gives that to the contract. See CheckTokenOwner for any other owner.
 func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Address) (*types.Receipt, error) {
 	if c.Proposal != nil && errors.Is(c.CheckCurrentVersion(ctx), ErrUpgradeRequired) {
 		return nil, errors.New("the upgrade from version 1 takes several dependent transactions, so it needs the key of an upgrader")
@@ -25,6 +26,10 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	if !book.IsComplete() && len(knownAccounts) == 0 {
 		return nil, ErrAccountsPruned
 	}
+	issuer, err := c.NewVerifiedReader().findTokenIssuer(ctx)
+	if err != nil {
+		return nil, err
+	}
 	input, err := c.prepareUpgrade(ctx)
 	if err != nil {
 		return nil, err
@@ -33,7 +38,10 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 	if err != nil {
 		return nil, err
 	}
-	if err := c.completeUpgrade(ctx, receipt, knownAccounts); err != nil {
+	if err = c.completeUpgrade(ctx, receipt, knownAccounts); err == nil && issuer == c.getCaller() {
+		_, err = c.TransferTokenOwnership(ctx)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the upgrade is incomplete, and must be repeated: %w", err)
 	}
 	return receipt, nil
@@ -41,18 +49,23 @@ func (c *Client) UpgradeContract(ctx context.Context, knownAccounts ...common.Ad
 
 // prepareUpgrade returns the input of the upgrade that the account of c has scheduled, or else deploys the implementation.
 func (c *Client) prepareUpgrade(ctx context.Context) ([]byte, error) {
-	if input, err := c.findScheduledInput(ctx, "upgradeToAndCall"); input != nil || err != nil {
-		return input, err
+	if scheduled, err := c.listScheduledAddresses(ctx, "upgradeToAndCall", packUpgrade); err != nil {
+		return nil, err
+	} else if len(scheduled) > 0 {
+		return packUpgrade(scheduled[0]), nil
 	}
-	var module common.Address
-	for index := range implementationCodes {
-		receipt, err := c.sender.sendCall(ctx, buildModuleCreation(index, module))
+	implementation, err := createModules(implementationCodes, c.node.Verifier().ConfirmationDepth(), func(call Call) (common.Address, error) {
+		receipt, err := c.sender.sendCall(ctx, call)
 		if err != nil {
-			return nil, fmt.Errorf("deploy the implementation: %w", err)
+			return common.Address{}, fmt.Errorf("deploy the implementation: %w", err)
 		}
-		module = receipt.ContractAddress
-	}
-	return lendBinding.PackUpgradeToAndCall(module, nil), nil
+		return receipt.ContractAddress, nil
+	})
+	return packUpgrade(implementation), err
+}
+
+func packUpgrade(implementation common.Address) []byte {
+	return lendBinding.PackUpgradeToAndCall(implementation, lendBinding.PackInitializeVersion5())
 }
 
 // completeUpgrade lists, after version 1, the union of the nodes' accounts, so that none can omit one. A single node

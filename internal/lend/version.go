@@ -10,7 +10,9 @@ import (
 
 const (
 	// ContractVersion is the version of the contract that is compiled into this program. Release 0.1.0 deployed version 1.
-	ContractVersion = 4
+	ContractVersion = 5
+	// SingleKeySafeVersion put minting behind the timelock, and added disputed prices and the median fee rate.
+	SingleKeySafeVersion = 5
 	// FixedPaymentVersion added one txid for each payout, quorums of keys, the timelock and the median price.
 	FixedPaymentVersion = 4
 	// accountListVersion added the list of accounts, key rotation and the bound on a price change.
@@ -41,10 +43,16 @@ func (r *Reader) GetVersion(ctx context.Context) (uint8, error) {
 // A verified reader needs a receipt for that too.
 func readAddedView[Result any](ctx context.Context, r *Reader, input []byte, unpack func([]byte) (Result, error), fallback Result) (Result, error) {
 	result, err := readContract(ctx, r.node, r.Deployment.Lend, input, unpack)
-	if _, isVerified := r.node.(recordingNode); IsVerifiedRevert(err, "") || (!isVerified && IsRevert(err, "")) {
+	if r.isViewMissing(err) {
 		return fallback, nil
 	}
 	return result, err
+}
+
+// isViewMissing reports whether err, from a read of r, means that the contract lacks the view.
+func (r *Reader) isViewMissing(err error) bool {
+	_, isVerified := r.node.(recordingNode)
+	return IsVerifiedRevert(err, "") || (!isVerified && IsRevert(err, ""))
 }
 
 // CheckCurrentVersion returns ErrUpgradeRequired if the contract has version 1.
@@ -66,8 +74,12 @@ func (c *Client) sendToCurrentVersion(ctx context.Context, input []byte) (*types
 
 // CheckVersion4 returns an error that wraps ErrContractOutdated if the contract is below FixedPaymentVersion.
 func (r *Reader) CheckVersion4(ctx context.Context) error {
+	return r.checkMinVersion(ctx, FixedPaymentVersion)
+}
+
+func (r *Reader) checkMinVersion(ctx context.Context, minVersion uint8) error {
 	return r.checkDeployedVersion(ctx, func(version uint8) error {
-		if version < FixedPaymentVersion {
+		if version < minVersion {
 			return fmt.Errorf("%w: it has version %d, which cannot do this: run `pinchain lend upgrade`", ErrContractOutdated, version)
 		}
 		return nil
@@ -75,7 +87,11 @@ func (r *Reader) CheckVersion4(ctx context.Context) error {
 }
 
 func (c *Client) sendToVersion4(ctx context.Context, input []byte) (*types.Receipt, error) {
-	if err := c.CheckVersion4(ctx); err != nil {
+	return c.sendToVersion(ctx, FixedPaymentVersion, input)
+}
+
+func (c *Client) sendToVersion(ctx context.Context, minVersion uint8, input []byte) (*types.Receipt, error) {
+	if err := c.checkMinVersion(ctx, minVersion); err != nil {
 		return nil, err
 	}
 	return c.sendToLend(ctx, input)

@@ -31,7 +31,7 @@ var bindings = []binding{
 	{"externalchain.gen.go", "contracts", defaultOptimizerRuns, []string{"src/IExternalChain.sol"}},
 	{"lend.gen.go", "contracts", lendOptimizerRuns, []string{
 		"src/lend/DolmenLend.sol", "src/lend/LendProxy.sol", "src/lend/LoanToken.sol", "src/lend/CallRecorder.sol",
-		"src/lend/LendCustody.sol", "src/lend/LendAdministration.sol", "src/lend/LendVault.sol",
+		"src/lend/LendCustody.sol", "src/lend/LendAdministration.sol", "src/lend/LendTreasury.sol", "src/lend/LendVault.sol",
 	}},
 	{"queryprobe/queryprobe.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/QueryProbe.sol"}},
 	{"queryprobe/plainwatchlist.gen.go", "queryprobe", defaultOptimizerRuns, []string{"queryprobe/PlainWatchlist.sol"}},
@@ -42,7 +42,7 @@ var bindings = []binding{
 
 // moduleNamesByContract lists the contracts that run at the address of another. Its binding has their functions, events
 // and errors, and theirs have only the constructor.
-var moduleNamesByContract = map[string][]string{"DolmenLend": {"LendCustody", "LendAdministration"}}
+var moduleNamesByContract = map[string][]string{"DolmenLend": {"LendCustody", "LendAdministration", "LendTreasury"}}
 
 func main() {
 	log.SetFlags(0)

@@ -1,6 +1,8 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+
 /// @notice The keys of one key version, and the witness script of a deposit under them.
 /// @dev `keys` is a compressed public key, or else a policy: the script of the Miniscript `or_d(multi(k,...),multi(m,...))`,
 ///
@@ -19,12 +21,21 @@ library DepositKeys {
         return bytes.concat(hex"82_0120_88_a8_20", sha256(bytes.concat(commitment)), hex"88", keys);
     }
 
+    /// @param coversColdKeys Whether the bound also holds for the witness of the cold keys.
     /// @return An upper bound of the bytes that the signer keys' witness adds to a transaction, with the marker and the flag.
-    function getWitnessSize(bytes storage keys) internal view returns (uint256) {
+    function getWitnessSize(bytes storage keys, bool coversColdKeys) internal view returns (uint256) {
         // Each sum is: marker, flag and item count; the items before the script; the script's length and the script.
-        if (keys.length == KEY_BYTES) return 3 + SIGNATURE_BYTES + (1 + 69);
+        uint256 length = keys.length;
+        if (length == KEY_BYTES) return 3 + SIGNATURE_BYTES + (1 + 69);
         uint256 threshold = uint8(keys[0]) - NUMBER_OPCODE_BASE;
-        return 3 + (1 + threshold * SIGNATURE_BYTES + 33) + (3 + 39 + keys.length);
+        uint256 signatureBytes = threshold * SIGNATURE_BYTES;
+        if (coversColdKeys) {
+            uint256 coldKeyCount = uint8(keys[length - 3]) - NUMBER_OPCODE_BASE;
+            uint256 coldThreshold = uint8(keys[length - 4 - coldKeyCount * (1 + KEY_BYTES)]) - NUMBER_OPCODE_BASE;
+            // The signers' `multi` then takes `threshold + 1` empty items.
+            signatureBytes = Math.max(signatureBytes, coldThreshold * SIGNATURE_BYTES + threshold + 1);
+        }
+        return 3 + (1 + signatureBytes + 33) + (3 + 39 + length);
     }
 
     /// @dev No key may appear twice. It does not check that a key is on the curve.

@@ -6,20 +6,22 @@ import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeE
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {LendAudits} from "./LendAudits.sol";
+import {LendCollateral} from "./LendCollateral.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendRegistration} from "./LendRegistration.sol";
 import {LendTimelock} from "./LendTimelock.sol";
+import {LendTreasury} from "./LendTreasury.sol";
 import {DebtStatus, DepositState, DepositView, GasGrantTerms, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
 
 /// @notice Lends an ERC-20 token from a pool against deposits on the external chain.
-/// @dev This contract has the frequent operations. `LendCustody` and `LendAdministration` add the others at the same address.
-/// The token must transfer exact amounts. A transfer is the last step of each operation, so a reentrant call sees
-/// consistent state.
+/// @dev This contract has the frequent operations. `LendCustody`, `LendAdministration` and `LendTreasury` add the others
+/// at the same address. The token must transfer exact amounts. Only the update of the interest rate follows a transfer,
+/// so a reentrant call sees consistent state.
 contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     using SafeERC20 for IERC20;
 
-    /// @dev After a stale pin, borrowers have `maxPinAge` divided by this to claim deposits: by default 3 block intervals.
+    /// @dev After a stale pin or a pause, borrowers have `maxPinAge` divided by this to claim: by default 3 block intervals.
     uint256 private constant GRACE_PERIOD_DIVISOR = 5;
 
     // In these events `collateral` and `debt` describe the position after the operation.
@@ -42,7 +44,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     error RepaymentAboveMaximum(uint256 repayment, uint256 maxRepayment);
 
     /// @param custody A `LendCustody`.
-    constructor(address custody) LendModule(custody) {}
+    constructor(address custody) LendModule(custody) LendCollateral(LendTreasury(custody).getMinConfirmations()) {}
 
     /// @notice Lends `amount` to the caller, if the debt stays within the loan-to-value limit.
     function borrow(uint256 amount) external whenNotPaused {
@@ -51,14 +53,18 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         uint64 collateral = _recheckCollateral(msg.sender);
         uint256 debt = Math.saturatingAdd(_getDebt(position), amount);
         _requireWithinDebtLimit(debt, collateral);
-        if (position.debtStatus == DebtStatus.WRITTEN_OFF) position.debtStatus = DebtStatus.UNCOUNTED;
-        _setDebt(position, debt);
-        if (_hasVault && _vaultTerms.debtCeiling != 0) {
+        if (position.debtStatus == DebtStatus.WRITTEN_OFF) {
+            _addRecovery(debt - amount);
+            position.debtStatus = DebtStatus.UNCOUNTED;
+        }
+        bool hasVault = _setDebt(position, debt);
+        if (hasVault && _vaultTerms.debtCeiling != 0) {
             uint256 totalDebt = _getTotalDebt();
             require(totalDebt <= _vaultTerms.debtCeiling, DebtCeilingExceeded(totalDebt, _vaultTerms.debtCeiling));
         }
         emit Borrowed(msg.sender, amount, collateral, debt);
         _payFromPool(msg.sender, amount);
+        if (hasVault) _updateInterestRate();
     }
 
     /// @notice Repays the debt of `account`, up to `maxAmount`, with the caller's tokens.
@@ -68,10 +74,13 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         uint256 debt = _getDebt(position);
         require(debt != 0, NoDebt(account));
         uint256 amount = Math.min(maxAmount, debt);
-        debt -= amount;
-        _setDebt(position, debt);
+        unchecked {
+            debt -= amount;
+        }
+        bool hasVault = _setDebt(position, debt);
         emit Repaid(account, msg.sender, amount, debt);
         _token.safeTransferFrom(msg.sender, address(this), amount);
+        if (hasVault) _updateInterestRate();
     }
 
     /// @notice Irrevocably orders the payout of one of the caller's deposits to `payeeScript`, if the
@@ -96,12 +105,12 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         _releaseDeposit(outputId, collateral, debt, payeeScript);
     }
 
-    /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and is too small
-    /// for a claim. The output never counts as collateral.
+    /// @notice Irrevocably orders the payout of an output that pays the caller's deposit address, and cannot be claimed:
+    /// it is too small, its key is retired, or the contract is paused. The output never counts as collateral.
     function releaseSmallOutput(uint8 keyVersion, bytes32 txid, uint32 vout, bytes calldata payeeScript) external {
         _requireReleasePermitted();
         (bytes32 outputId, uint64 value) = _recordClaim(msg.sender, keyVersion, txid, vout, 0);
-        require(value < _parameters.minDepositValue, UnknownDeposit(outputId));
+        require(value < _parameters.minDepositValue || _isKeyRetired[keyVersion] || paused(), UnknownDeposit(outputId));
         emit DepositCredited(msg.sender, outputId, txid, vout, value);
         _releaseDeposit(outputId, _recheckCollateral(msg.sender), _getDebt(_positions[msg.sender]), payeeScript);
     }
@@ -112,24 +121,32 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     /// @param maxRepayment The call reverts if it would cost the caller more.
     function liquidate(bytes32 outputId, uint256 maxRepayment, bytes calldata payeeScript) external whenNotPaused {
         _requireFreshPrice();
-        _requireCurrentPin(_parameters.maxPinAge / GRACE_PERIOD_DIVISOR);
+        uint256 graceSeconds = _parameters.maxPinAge / GRACE_PERIOD_DIVISOR;
+        _requireCurrentPin(graceSeconds);
+        _requireGracePeriodEnded(_unpausedAt, graceSeconds);
         Deposit memory deposit = _deposits[outputId];
         (uint64 collateral, uint256 debt) = _removeSeizedDeposit(outputId, deposit);
         (uint256 repayment, uint64 surplusValue) = _quoteSeizure(debt, deposit.value);
         require(repayment <= maxRepayment, RepaymentAboveMaximum(repayment, maxRepayment));
         debt -= repayment;
-        _setDebt(_positions[deposit.account], debt);
+        bool hasVault = _setDebt(_positions[deposit.account], debt);
         emit DepositSeized(deposit.account, outputId, msg.sender, repayment, collateral, debt);
         _createPayout(outputId, DepositState.SEIZED, payeeScript, surplusValue);
         _reportBadDebt(deposit.account, collateral);
         if (debt != 0 && _isCollateralExhausted(_positions[deposit.account])) _writeOffDebt(deposit.account);
         _token.safeTransferFrom(msg.sender, address(this), repayment);
+        if (hasVault) _updateInterestRate();
     }
 
     /// @notice See `LendRegistration`. It is declared here because the fallback function accepts no value.
     /// @dev Its selector is above those of the frequent functions, so their dispatch does not compare it.
     function updateGasGrantTerms(GasGrantTerms calldata terms) external payable {
         _delegateToNextModule(abi.encodeCall(LendRegistration.updateGasGrantTerms, (terms)));
+    }
+
+    /// @notice See `updateGasGrantTerms`.
+    function replaceGasGrantTerms(bytes32 expectedHash, GasGrantTerms calldata terms) external payable {
+        _delegateToNextModule(abi.encodeCall(LendRegistration.replaceGasGrantTerms, (expectedHash, terms)));
     }
 
     /// @notice Up to `maxCount` accounts from `startIndex` on, in the order of their first credit, with their positions.
@@ -159,7 +176,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     }
 
     function _authorizeUpgrade(address) internal override {
-        _delegateToNextModule(abi.encodeCall(LendTimelock.authorizeUpgrade, (keccak256(msg.data))));
+        _delegateToNextModule(abi.encodeCall(LendTimelock.authorizeCall, (keccak256("UPGRADER_ROLE"), keccak256(msg.data))));
     }
 
     /// @dev So that nobody can hold deposits with a pause until a scheduled operation is ready.

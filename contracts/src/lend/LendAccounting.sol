@@ -2,9 +2,10 @@
 pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
-import {LendCollateral} from "./LendCollateral.sol";
+import {LendCoverage} from "./LendCoverage.sol";
 import {LendTimelock} from "./LendTimelock.sol";
 import {BPS_SCALE, DebtStatus, VaultTerms, VaultView} from "./LendTypes.sol";
 
@@ -16,19 +17,26 @@ interface ILendVault {
 }
 
 /// @notice Gives the pool to the lenders of a `LendVault`: the totals, write-offs, the debt ceiling and the premium.
-abstract contract LendAccounting is LendTimelock, LendCollateral {
+abstract contract LendAccounting is LendCoverage {
+    bytes32 private constant ADMIN_ROLE = 0;
+
     event VaultCreated(address vault);
     event VaultOpened(address vault);
     event VaultTermsUpdated(VaultTerms terms);
-    event InterestRateUpdated(uint16 interestRateBps);
 
     error VaultExists(address vault);
     error VaultNotOpen();
     error NotVault(address account);
     error PositionHasCollateral(uint64 collateral);
 
+    /// @dev The modifier of that name in `LendTimelock`, which is in an earlier module.
+    modifier timelocked(bytes32 role) {
+        Address.functionDelegateCall(address(this), abi.encodeCall(LendTimelock.authorizeCall, (role, keccak256(msg.data))));
+        _;
+    }
+
     /// @notice Irrevocably gives the pool to `vault`, which opens once `countDebts` has counted every debt.
-    function openVault(address vault) external timelocked(DEFAULT_ADMIN_ROLE) {
+    function openVault(address vault) external timelocked(ADMIN_ROLE) {
         require(!_hasVault, VaultExists(_vault));
         require(ILendVault(vault).isVaultOf(address(this), _token), InvalidParameter("vault"));
         (_hasVault, _vault) = (true, vault);
@@ -56,58 +64,76 @@ abstract contract LendAccounting is LendTimelock, LendCollateral {
 
     /// @notice Removes the debt of a position without spendable collateral from the vault's assets. The seizure of a
     /// position's last deposit does that by itself. An impaired deposit may return, so only an admin decides here.
-    function writeOffDebt(address account) external onlyRole(DEFAULT_ADMIN_ROLE) {
+    function writeOffDebt(address account) external onlyHolder(ADMIN_ROLE) {
         require(_isVaultOpen, VaultNotOpen());
         uint64 collateral = _recheckCollateral(account);
         require(collateral == 0, PositionHasCollateral(collateral));
         _writeOffDebt(account);
+        _updateInterestRate();
     }
 
-    function setVaultTerms(VaultTerms calldata terms) external timelocked(DEFAULT_ADMIN_ROLE) {
-        require(_isVaultOpen, VaultNotOpen());
-        require(terms.targetUtilizationBps < BPS_SCALE, InvalidParameter("targetUtilizationBps"));
+    function setVaultTerms(VaultTerms calldata terms) external timelocked(ADMIN_ROLE) {
         _vaultTerms = terms;
-        emit VaultTermsUpdated(terms);
-        updateInterestRate();
+        _applyVaultTerms();
     }
 
-    /// @notice Only the vault may call it, for a lender's withdrawal.
+    /// @notice This and the next two set one term, so they cannot undo a change of another.
+    function setDebtCeiling(uint96 amount) external timelocked(ADMIN_ROLE) {
+        _vaultTerms.debtCeiling = amount;
+        _applyVaultTerms();
+    }
+
+    function setTargetUtilization(uint16 targetUtilizationBps) external timelocked(ADMIN_ROLE) {
+        _vaultTerms.targetUtilizationBps = targetUtilizationBps;
+        _applyVaultTerms();
+    }
+
+    function setMaxPremium(uint16 maxPremiumBps) external timelocked(ADMIN_ROLE) {
+        _vaultTerms.maxPremiumBps = maxPremiumBps;
+        _applyVaultTerms();
+    }
+
+    /// @notice Only the vault may call it, for a lender's withdrawal. It reverts while a loss may be pending.
     function payLender(address recipient, uint256 amount) external {
         require(_isVaultOpen && msg.sender == _vault, NotVault(msg.sender));
-        if (amount != 0) _payFromPool(recipient, amount);
+        if (amount == 0) return;
+        _requireDebtsCovered();
+        _payFromPool(recipient, amount);
     }
 
-    /// @notice Sets the premium from the current utilization. Anyone may call it, and each new price and each deposit or
-    /// withdrawal of the vault does. A loan does not, because it would then write a slot that every recheck reads.
-    function updateInterestRate() public {
-        if (!_isVaultOpen) return;
-        (uint256 totalDebt, uint256 targetBps) = (_getTotalDebt(), _vaultTerms.targetUtilizationBps);
-        uint256 utilizationBps = (totalDebt * BPS_SCALE) / Math.max(1, totalDebt + _token.balanceOf(address(this)));
-        uint256 premiumBps = (Math.saturatingSub(utilizationBps, targetBps) * _vaultTerms.maxPremiumBps) /
-            (BPS_SCALE - targetBps);
-        uint16 baseRateBps = _parameters.interestRateBps - _premiumBps;
-        premiumBps = Math.min(premiumBps, type(uint16).max - baseRateBps);
-        if (premiumBps == _premiumBps) return;
-        _accrueInterest();
-        (_premiumBps, _parameters.interestRateBps) = (uint16(premiumBps), uint16(baseRateBps + premiumBps));
-        emit InterestRateUpdated(_parameters.interestRateBps);
+    /// @notice Sets the premium from the current utilization. The vault calls it after each transfer, and anyone may.
+    function updateInterestRate() external {
+        _updateInterestRate();
     }
 
+    /// @dev A vault's code cannot be upgraded, so the deduction is made here.
     function getVault() external view returns (VaultView memory) {
+        (uint256 poolBalance, uint256 unvestedAmount) = (_token.balanceOf(address(this)), _getUnvestedRecovery());
         return
             VaultView({
                 vault: _vault,
                 isOpen: _isVaultOpen,
-                poolBalance: _token.balanceOf(address(this)),
-                totalDebt: _getTotalDebt(),
+                poolBalance: Math.saturatingSub(poolBalance, unvestedAmount),
+                totalDebt: Math.saturatingSub(_getTotalDebt(), Math.saturatingSub(unvestedAmount, poolBalance)),
                 writtenOffDebt: _writtenOffDebt,
                 interestRateBps: _parameters.interestRateBps,
                 terms: _vaultTerms
             });
     }
 
-    /// @dev It must precede each change of the interest rate.
-    function _accrueInterest() internal {
-        (_cumulativeRate, _rateUpdatedAt) = (_getCumulativeRate(), uint48(block.timestamp));
+    /// @notice The recoveries of written-off debt that are not yet assets of the vault.
+    function getUnvestedRecovery() external view returns (uint256 amount) {
+        return _getUnvestedRecovery();
+    }
+
+    function isWrittenOff(address account) external view returns (bool) {
+        return _positions[account].debtStatus == DebtStatus.WRITTEN_OFF;
+    }
+
+    function _applyVaultTerms() private {
+        require(_isVaultOpen, VaultNotOpen());
+        require(_vaultTerms.targetUtilizationBps < BPS_SCALE, InvalidParameter("targetUtilizationBps"));
+        emit VaultTermsUpdated(_vaultTerms);
+        _updateInterestRate();
     }
 }

@@ -1,30 +1,33 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
 import {DepositKeys} from "./DepositKeys.sol";
+import {LendModule} from "./LendModule.sol";
 import {LendPrices} from "./LendPrices.sol";
-import {BPS_SCALE, RiskParameters} from "./LendTypes.sol";
+import {LendTreasury} from "./LendTreasury.sol";
+import {BPS_SCALE, MIN_CONFIRMATIONS, RiskParameters} from "./LendTypes.sol";
 
-/// @notice The last module of Dolmen Lend, with the operator's functions: roles, prices, parameters, keys and the pool.
-contract LendAdministration is LendPrices {
-    using SafeERC20 for IERC20;
-
-    uint8 private constant VERSION = 4;
-    /// @dev The last version whose storage needs initialization.
+/// @notice The module of Dolmen Lend for roles, prices, parameters, keys and the pause.
+contract LendAdministration is LendPrices, LendModule {
+    uint8 private constant VERSION = 5;
+    /// @dev The value of `_version` once every account is listed.
     uint8 private constant STORAGE_VERSION = 2;
     uint16 private constant DEFAULT_MIN_PRICE_RATIO_BPS = 5000;
+    /// @dev The external block intervals in the default `maxPinAge`.
+    uint256 private constant PIN_AGE_BLOCK_COUNT = 15;
 
     event ParametersUpdated(RiskParameters parameters);
     event CustodianKeyAdded(uint8 indexed keyVersion, bytes publicKey);
     event KeyRetirementUpdated(uint8 indexed keyVersion, bool retired);
-    event PoolFunded(address indexed funder, uint256 amount);
-    event PoolWithdrawn(address indexed recipient, uint256 amount);
 
-    error ParametersChanged();
     error InvalidCustodianKey();
+
+    /// @param treasury A `LendTreasury`.
+    constructor(address treasury) LendModule(treasury) {}
 
     /// @param operator Receives every role but the guardian's. It then grants them to other accounts, and sets the timelock.
     /// @param custodianKey In a format of `DepositKeys`.
@@ -46,11 +49,29 @@ contract LendAdministration is LendPrices {
             _grantRole(roles[index], operator);
         }
         _initializeVersion();
+        _hasVersion5Storage = true;
     }
 
-    /// @notice Lists accounts that version 1 credited. An account that is already listed is skipped.
+    /// @notice The call of the upgrade from an earlier version, which has an effect only once. It discards what one key
+    /// may have left there: an operation with a short delay, and a fee rate.
+    function initializeVersion5() external {
+        if (_hasVersion5Storage) return;
+        _hasVersion5Storage = true;
+        _restartDelays();
+        if (_priceQuorum > 1) _resetFeeRate();
+        // A recent deposit counts again only at the higher depth, so liquidations wait for those blocks.
+        uint256 addedBlockCount = LendTreasury(address(this)).getMinConfirmations() - MIN_CONFIRMATIONS;
+        uint256 delay = (addedBlockCount * _parameters.maxPinAge) / PIN_AGE_BLOCK_COUNT;
+        if (delay != 0) _unpausedAt = uint32(Math.min(block.timestamp + delay, type(uint32).max));
+    }
+
+    /// @notice Lists accounts that version 1 credited. An account that is already listed is skipped. Under a timelock, so is
+    /// one with an empty position, because the list never shrinks and a redemption may have to visit all of it.
     function addAccounts(address[] calldata accounts) external onlyRole(UPGRADER_ROLE) {
-        for (uint256 index; index < accounts.length; ++index) _addAccount(accounts[index]);
+        for (uint256 index; index < accounts.length; ++index) {
+            Position storage position = _positions[accounts[index]];
+            if (_timelockDelay == 0 || position.depositCount != 0 || position.principal != 0) _addAccount(accounts[index]);
+        }
     }
 
     /// @notice Ends the upgrade from version 1, after `addAccounts` has listed all of its accounts.
@@ -76,8 +97,8 @@ contract LendAdministration is LendPrices {
         _addCustodianKey(publicKey);
     }
 
-    /// @notice No output that pays an address of a retired key is credited. The newest key cannot be retired.
-    /// Only the return of a retired key waits for the timelock.
+    /// @notice An output that pays an address of a retired key can be released, but not claimed. The newest key cannot
+    /// be retired. Only the return of a retired key waits for the timelock.
     function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) {
         if (!retired) _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
         require(keyVersion < _getKeyVersion(), InvalidParameter("keyVersion"));
@@ -85,26 +106,15 @@ contract LendAdministration is LendPrices {
         emit KeyRetirementUpdated(keyVersion, retired);
     }
 
-    /// @notice The pool is this contract's token balance. Funding it creates no share, so a vault replaces these two.
-    function fundPool(uint256 amount) external onlyRole(TREASURER_ROLE) {
-        require(!_hasVault, VaultExists(_vault));
-        require(amount != 0, ZeroAmount());
-        emit PoolFunded(msg.sender, amount);
-        _token.safeTransferFrom(msg.sender, address(this), amount);
-    }
-
-    function withdrawPool(address recipient, uint256 amount) external onlyRole(TREASURER_ROLE) {
-        require(!_hasVault, VaultExists(_vault));
-        emit PoolWithdrawn(recipient, amount);
-        _payFromPool(recipient, amount);
-    }
-
-    /// @notice Stops claims, loans, liquidations, and releases from positions with debt.
+    /// @notice Stops claims, loans, liquidations, and releases from positions with debt. It ends if the caller loses its role.
     function pause() external onlyRole(PAUSER_ROLE) {
+        _pauser = msg.sender;
         _pause();
     }
 
-    function unpause() external onlyRole(PAUSER_ROLE) {
+    /// @notice It needs the role of a pauser. An admin may end a pause from before version 5, whose sender is unknown.
+    function unpause() external {
+        if (!paused() || _pauser != address(0) || !hasRole(DEFAULT_ADMIN_ROLE, msg.sender)) _checkRole(PAUSER_ROLE);
         _unpause();
     }
 
@@ -136,6 +146,16 @@ contract LendAdministration is LendPrices {
         return _isKeyRetired[keyVersion];
     }
 
+    function _revokeRole(bytes32 role, address account) internal override returns (bool isRevoked) {
+        isRevoked = super._revokeRole(role, account);
+        if (isRevoked && role == PAUSER_ROLE && account == _pauser && paused()) _unpause();
+    }
+
+    function _unpause() internal override {
+        if (block.timestamp > _unpausedAt) _unpausedAt = uint32(block.timestamp);
+        super._unpause();
+    }
+
     function _initializeVersion() private {
         (_version, _minPriceRatioBps) = (STORAGE_VERSION, DEFAULT_MIN_PRICE_RATIO_BPS);
     }
@@ -154,7 +174,8 @@ contract LendAdministration is LendPrices {
         _accrueInterest();
         (_parameters, _premiumBps) = (parameters, 0);
         emit ParametersUpdated(parameters);
-        updateInterestRate();
+        delete _coverage;
+        _updateInterestRate();
     }
 
     function _addCustodianKey(bytes calldata publicKey) private {

@@ -2,6 +2,7 @@
 pragma solidity ^0.8.28;
 
 import {PausableUpgradeable} from "@openzeppelin/contracts-upgradeable/utils/PausableUpgradeable.sol";
+import {IAccessControl} from "@openzeppelin/contracts/access/IAccessControl.sol";
 import {IERC20, SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
@@ -14,17 +15,27 @@ import {LendStorage} from "./LendStorage.sol";
 abstract contract LendBase is LendStorage, PausableUpgradeable {
     using SafeERC20 for IERC20;
 
-    uint16 private constant DEFAULT_FEE_RATE = 5;
+    uint16 internal constant DEFAULT_FEE_RATE = 5;
+    uint16 private constant DEFAULT_MIN_FEE_RATE = 1;
     uint16 private constant DEFAULT_MAX_FEE_RATE = 200;
 
     error ZeroAmount();
     error InvalidParameter(string name);
+    error ParametersChanged();
     error UnknownKeyVersion(uint8 keyVersion);
     error StalePin(uint256 age, uint256 maxAge);
     error PinCatchingUp();
     error LiquidationGracePeriod(uint256 remainingSeconds);
     error StalePrice(uint256 age, uint256 maxAge);
+    error DisputedPrice();
     error InsufficientLiquidity(uint256 amount, uint256 poolBalance);
+
+    /// @dev `onlyRole` for the modules other than `LendAdministration`, which has the roles.
+    modifier onlyHolder(bytes32 role) {
+        bool isHolder = IAccessControl(address(this)).hasRole(role, msg.sender);
+        require(isHolder, IAccessControl.AccessControlUnauthorizedAccount(msg.sender, role));
+        _;
+    }
 
     /// @custom:oz-upgrades-unsafe-allow constructor
     constructor() {
@@ -52,6 +63,10 @@ abstract contract LendBase is LendStorage, PausableUpgradeable {
     /// @dev Never 0.
     function _getFeeRate() internal view returns (uint16) {
         return _feeRate == 0 ? DEFAULT_FEE_RATE : _feeRate;
+    }
+
+    function _getMinFeeRate() internal view returns (uint16) {
+        return _minFeeRate == 0 ? DEFAULT_MIN_FEE_RATE : _minFeeRate;
     }
 
     function _getMaxFeeRate() internal view returns (uint16) {
@@ -87,12 +102,19 @@ abstract contract LendBase is LendStorage, PausableUpgradeable {
         // Below rules version 3 the call fails. If it fails for lack of gas, so does the caller.
         try EXTERNAL_CHAIN.getPinCaughtUpAt(_parameters.maxPinAge) returns (uint64 caughtUpAt) {
             require(caughtUpAt <= block.timestamp, PinCatchingUp());
-            uint256 resumesAt = caughtUpAt + graceSeconds;
-            if (caughtUpAt != 0 && resumesAt > block.timestamp) revert LiquidationGracePeriod(resumesAt - block.timestamp);
+            _requireGracePeriodEnded(caughtUpAt, graceSeconds);
         } catch {} // solhint-disable-line no-empty-blocks
     }
 
+    /// @param startedAt 0 if there is no such period.
+    function _requireGracePeriodEnded(uint64 startedAt, uint256 graceSeconds) internal view {
+        if (startedAt == 0) return;
+        uint256 resumesAt = startedAt + graceSeconds;
+        if (resumesAt > block.timestamp) revert LiquidationGracePeriod(resumesAt - block.timestamp);
+    }
+
     function _requireFreshPrice() internal view {
+        require(!_isPriceDisputed, DisputedPrice());
         uint256 age = block.timestamp - _priceUpdatedAt;
         require(_price != 0 && age <= _parameters.maxPriceAge, StalePrice(age, _parameters.maxPriceAge));
     }

@@ -4,14 +4,20 @@ pragma solidity ^0.8.28;
 import {ExternalChain} from "../ExternalChain.sol";
 import {EXTERNAL_CHAIN, IExternalChain} from "../IExternalChain.sol";
 import {LendDebt} from "./LendDebt.sol";
-import {MIN_CONFIRMATIONS} from "./LendTypes.sol";
 
 /// @notice Rechecks the deposits of a position at the pin.
 /// @dev No collateral value is stored. Every use queries all deposits of the position, so a reorg
 /// takes effect in its own block. `impairedMask` only decides which events are due.
 abstract contract LendCollateral is LendDebt {
+    /// @dev It is in the code, because a read of storage would add to the cost of every recheck.
+    uint256 internal immutable _MIN_CONFIRMATIONS;
+
     event DepositImpaired(address indexed account, bytes32 indexed outputId);
     event DepositRestored(address indexed account, bytes32 indexed outputId);
+
+    constructor(uint256 minConfirmations) {
+        _MIN_CONFIRMATIONS = minConfirmations;
+    }
 
     function _recheckCollateral(address account) internal returns (uint64) {
         Position storage position = _positions[account];
@@ -42,7 +48,7 @@ abstract contract LendCollateral is LendDebt {
         (uint256 collateral, uint256 impairedMask) = ExternalChain.sumStoredSpendable(
             position.outputIds,
             depositCount,
-            MIN_CONFIRMATIONS
+            _MIN_CONFIRMATIONS
         );
         if (impairedMask != 0 && position.hasMigrations) {
             for (uint256 index; index < depositCount; ++index) {
@@ -65,13 +71,13 @@ abstract contract LendCollateral is LendDebt {
             hasMoved = hasMoved || output.status == IExternalChain.Status.UNSPENT;
             // The predecessors of an unspent output are on the pinned chain and at least as deep, so ABSENT
             // means that one has left the spent window.
-            bool isDeep = output.status == IExternalChain.Status.ABSENT || output.confirmations >= MIN_CONFIRMATIONS;
+            bool isDeep = output.status == IExternalChain.Status.ABSENT || output.confirmations >= _MIN_CONFIRMATIONS;
             if (hasMoved && isDeep) return true;
             if (predecessorId == 0) return false;
         }
         bytes32[] memory outputIds = new bytes32[](1);
         outputIds[0] = outputId;
-        (, uint256 excludedMask) = ExternalChain.getOutputsById(outputIds).sumSpendable(MIN_CONFIRMATIONS);
+        (, uint256 excludedMask) = ExternalChain.getOutputsById(outputIds).sumSpendable(_MIN_CONFIRMATIONS);
         return excludedMask == 0;
     }
 
@@ -98,6 +104,8 @@ abstract contract LendCollateral is LendDebt {
             if (_isImpaired(position, index)) emit DepositImpaired(account, position.outputIds[index]);
             else emit DepositRestored(account, position.outputIds[index]);
         }
-        if (changedMask & impairedMask != 0) _reportBadDebt(account, collateral);
+        if (changedMask & impairedMask == 0) return;
+        _reportBadDebt(account, collateral);
+        if (position.principal != 0 && _hasVault) delete _coverage;
     }
 }

@@ -6,10 +6,12 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {IExternalChain} from "../IExternalChain.sol";
 import {DepositKeys} from "./DepositKeys.sol";
 import {LendBatches} from "./LendBatches.sol";
+import {LendCollateral} from "./LendCollateral.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendPayouts} from "./LendPayouts.sol";
 import {LendRegistration} from "./LendRegistration.sol";
-import {ANCHOR_VALUE, DepositState} from "./LendTypes.sol";
+import {LendTreasury} from "./LendTreasury.sol";
+import {DepositState} from "./LendTypes.sol";
 import {PaymentEncoding} from "./PaymentEncoding.sol";
 
 /// @notice The module of Dolmen Lend for payouts, migrations, batches and registrations.
@@ -23,19 +25,23 @@ contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
     event PayoutReissued(bytes32 indexed outputId);
 
     error InvalidMigrationFee(uint64 feeValue, uint64 maxValue);
+    error MigrationFeeTooLow(uint64 feeValue, uint64 minValue);
     error PositionLiquidatable(address account);
     error AlreadyMigrated(uint8 keyVersion);
     error PayoutNotReissuable(bytes32 outputId);
 
     /// @param administration A `LendAdministration`.
-    constructor(address administration) LendModule(administration) {}
+    constructor(
+        address administration
+    ) LendModule(administration) LendCollateral(LendTreasury(administration).getMinConfirmations()) {}
 
     /// @notice Orders the move of a deposit from an older key version to the newest. So an admin can deduct
     /// one fee for each key version, which waits for the timelock.
     /// @param feeValue The external fee plus the anchor. It is deducted from the deposit, and is at most a tenth of it.
-    /// Its rate is at most the upper bound of `setFeeRateBounds`.
+    /// Its rate is within the bounds of `setFeeRateBounds`, and it must not make a healthy position liquidatable.
     function migrateDeposit(bytes32 outputId, uint56 feeValue) external onlyHolder(ADMIN_ROLE) {
         Deposit memory deposit = _deposits[outputId];
+        bool wasLiquidatable = _isLiquidatable(deposit.account);
         (DepositState state, uint256 index) = _locateDeposit(outputId);
         require(state <= DepositState.EVICTED, UnexpectedDepositState(state));
         require(_isSpendable(outputId), DepositNotSpendable(outputId));
@@ -53,7 +59,7 @@ contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
         Position storage position = _positions[deposit.account];
         position.hasMigrations = true;
         if (state != DepositState.EVICTED) position.outputIds[index] = successorId;
-        require(!_isLiquidatable(deposit.account), PositionLiquidatable(deposit.account));
+        require(wasLiquidatable || !_isLiquidatable(deposit.account), PositionLiquidatable(deposit.account));
 
         emit DepositMigrated(deposit.account, outputId, txid, feeValue);
         _payouts[outputId].migrationFee = feeValue;
@@ -67,14 +73,17 @@ contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
         bool isUnspent = _getOutput(outputId).status == IExternalChain.Status.UNSPENT;
         require(isUnspent && payout.feeRate == 0 && payout.depositState != DepositState.MIGRATED, PayoutNotReissuable(outputId));
         (payout.feeRate, payout.localHeight) = (_getFeeRate(), uint64(block.number));
+        payout.coversColdKeys = true;
         payout.externalBlockHash = _getExternalBlockHash(outputId);
         emit PayoutReissued(outputId);
     }
 
     function _requireMigrationFee(Deposit memory deposit, bytes memory successorScript, uint56 feeValue) private view {
-        uint256 witnessSize = DepositKeys.getWitnessSize(_custodianKeys[deposit.keyVersion]);
+        uint256 witnessSize = DepositKeys.getWitnessSize(_custodianKeys[deposit.keyVersion], true);
         uint256 maxCost = PaymentEncoding.computeTransferCost(successorScript, _getMaxFeeRate(), witnessSize);
         uint64 maxValue = uint64(Math.min(deposit.value / 10, maxCost));
-        require(feeValue > ANCHOR_VALUE && feeValue <= maxValue, InvalidMigrationFee(feeValue, maxValue));
+        require(feeValue <= maxValue, InvalidMigrationFee(feeValue, maxValue));
+        uint64 minValue = uint64(PaymentEncoding.computeTransferCost(successorScript, _getMinFeeRate(), witnessSize));
+        require(feeValue >= minValue, MigrationFeeTooLow(feeValue, minValue));
     }
 }

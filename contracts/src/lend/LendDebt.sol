@@ -9,19 +9,31 @@ import {BPS_SCALE, DebtStatus, SATOSHIS_PER_COIN} from "./LendTypes.sol";
 
 /// @notice The arithmetic of interest, limits and liquidation. It rounds in favor of the pool.
 abstract contract LendDebt is LendBase {
+    /// @dev The period of the interest rate. So a recovery reaches the lenders like interest, and cannot be timed.
+    uint256 private constant VESTING_PERIOD = 365 days;
+
     /// @notice After an impairment or a seizure, the debt exceeds the collateral's market value at
     /// the last price by `amount`. The debt stays on the account.
     event BadDebtDetected(address indexed account, uint256 amount);
     /// @notice `debt` is no longer an asset of the vault.
     event DebtWrittenOff(address indexed account, uint256 debt);
+    event InterestRateUpdated(uint16 interestRateBps);
 
     error DebtLimitExceeded(uint256 debt, uint256 debtLimit);
 
-    function _setDebt(Position storage position, uint256 debt) internal {
-        bool isCounted = _hasVault && position.debtStatus != DebtStatus.WRITTEN_OFF;
+    /// @dev A debt that is written off can only fall.
+    /// @return hasVault If true, the caller must call `_updateInterestRate` after its transfer.
+    function _setDebt(Position storage position, uint256 debt) internal returns (bool hasVault) {
+        if (!_hasVault) {
+            _storeDebt(position, debt);
+            return false;
+        }
+        bool isCounted = position.debtStatus != DebtStatus.WRITTEN_OFF;
         if (isCounted) _setDebtStatus(position, DebtStatus.UNCOUNTED);
-        (position.principal, position.cumulativeRate) = (SafeCast.toUint128(debt), _getCumulativeRate());
+        else _addRecovery(_getDebt(position) - debt);
+        _storeDebt(position, debt);
         if (isCounted) _setDebtStatus(position, DebtStatus.COUNTED);
+        return true;
     }
 
     /// @dev Keeps the totals equal to the sums over the COUNTED positions.
@@ -45,12 +57,61 @@ abstract contract LendDebt is LendBase {
         uint256 debt = _getDebt(position);
         _setDebtStatus(position, DebtStatus.WRITTEN_OFF);
         _writtenOffDebt += debt;
+        // The unvested recovery bears the loss first. It may consist of this very debt.
+        _unvestedRecovery.amount = uint160(Math.saturatingSub(_getUnvestedRecovery(), debt));
+        _unvestedRecovery.updatedAt = uint48(block.timestamp);
         emit DebtWrittenOff(account, debt);
+    }
+
+    /// @dev Excludes `amount` from the vault's assets until it vests. The end of the vesting is the weighted mean.
+    function _addRecovery(uint256 amount) internal {
+        if (amount == 0) return;
+        uint256 earlierAmount = _getUnvestedRecovery();
+        uint256 remainingSeconds = Math.saturatingSub(_unvestedRecovery.vestedAt, block.timestamp);
+        remainingSeconds = Math.ceilDiv(earlierAmount * remainingSeconds + amount * VESTING_PERIOD, earlierAmount + amount);
+        _unvestedRecovery = UnvestedRecovery(
+            SafeCast.toUint160(earlierAmount + amount),
+            uint48(block.timestamp),
+            uint48(block.timestamp + remainingSeconds)
+        );
+    }
+
+    /// @dev Sets the premium from the utilization. It follows each change of the pool or the debt, so a rate lasts only as
+    /// long as its cause. Every recheck reads the rate, so it is written only if it changes.
+    function _updateInterestRate() internal {
+        if (!_isVaultOpen || (_vaultTerms.maxPremiumBps == 0 && _premiumBps == 0)) return;
+        (uint256 totalDebt, uint256 targetBps) = (_getTotalDebt(), _vaultTerms.targetUtilizationBps);
+        uint256 utilizationBps = (totalDebt * BPS_SCALE) / Math.max(1, totalDebt + _token.balanceOf(address(this)));
+        uint256 premiumBps = (Math.saturatingSub(utilizationBps, targetBps) * _vaultTerms.maxPremiumBps) /
+            (BPS_SCALE - targetBps);
+        uint16 baseRateBps = _parameters.interestRateBps - _premiumBps;
+        premiumBps = Math.min(premiumBps, type(uint16).max - baseRateBps);
+        if (premiumBps == _premiumBps) return;
+        _accrueInterest();
+        (_premiumBps, _parameters.interestRateBps) = (uint16(premiumBps), uint16(baseRateBps + premiumBps));
+        emit InterestRateUpdated(_parameters.interestRateBps);
+    }
+
+    /// @dev It must precede each change of the interest rate.
+    function _accrueInterest() internal {
+        (_cumulativeRate, _rateUpdatedAt) = (_getCumulativeRate(), uint48(block.timestamp));
+    }
+
+    /// @dev Extends `_coverage` to the loans and releases that the current price permits.
+    function _coverNewLoans() internal {
+        uint256 shareBps = (_parameters.loanToValueBps * (BPS_SCALE + _parameters.liquidationBonusBps)) / BPS_SCALE;
+        _coverage.minPrice = uint96(Math.max(_coverage.minPrice, (_price * shareBps) / BPS_SCALE));
     }
 
     function _reportBadDebt(address account, uint256 collateral) internal {
         uint256 badDebt = _getBadDebt(_getDebt(_positions[account]), collateral);
         if (badDebt != 0) emit BadDebtDetected(account, badDebt);
+    }
+
+    function _getUnvestedRecovery() internal view returns (uint256) {
+        UnvestedRecovery memory recovery = _unvestedRecovery;
+        if (block.timestamp >= recovery.vestedAt) return 0;
+        return (recovery.amount * (recovery.vestedAt - block.timestamp)) / (recovery.vestedAt - recovery.updatedAt);
     }
 
     /// @dev Only then is a debt written off without an admin. Otherwise its borrower could buy shares during a reorg
@@ -99,6 +160,10 @@ abstract contract LendDebt is LendBase {
         uint256 denominator = SATOSHIS_PER_COIN * (BPS_SCALE + _parameters.liquidationBonusBps);
         repayment = Math.ceilDiv(value * numerator, denominator);
         if (debt < repayment) return (debt, value - uint64((debt * denominator) / numerator));
+    }
+
+    function _storeDebt(Position storage position, uint256 debt) private {
+        (position.principal, position.cumulativeRate) = (SafeCast.toUint128(debt), _getCumulativeRate());
     }
 
     /// @dev Returns `shareBps` of the market value of `value` at the last price.

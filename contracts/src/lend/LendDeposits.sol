@@ -1,13 +1,14 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 import {SafeCast} from "@openzeppelin/contracts/utils/math/SafeCast.sol";
 
 import {OutputBatches} from "../ExternalBatches.sol";
 import {ExternalChain} from "../ExternalChain.sol";
 import {IExternalChain} from "../IExternalChain.sol";
 import {LendRecords} from "./LendRecords.sol";
-import {DepositState, DepositView, MAX_POSITION_DEPOSITS, MIN_CONFIRMATIONS} from "./LendTypes.sol";
+import {DepositState, DepositView, MAX_POSITION_DEPOSITS} from "./LendTypes.sol";
 
 /// @notice Deposit addresses, claims, and the admission of deposits to a position.
 abstract contract LendDeposits is LendRecords {
@@ -29,6 +30,7 @@ abstract contract LendDeposits is LendRecords {
     function claimDeposit(address account, uint8 keyVersion, bytes32 txid, uint32 vout) external whenNotPaused {
         require(account != address(0), ZeroAccount());
         (bytes32 outputId, uint64 value) = _recordClaim(account, keyVersion, txid, vout, _parameters.minDepositValue);
+        require(!_isKeyRetired[keyVersion], KeyRetired(keyVersion));
         _admitDeposit(account, outputId, value, msg.sender == account);
         emit DepositCredited(account, outputId, txid, vout, value);
     }
@@ -115,10 +117,9 @@ abstract contract LendDeposits is LendRecords {
         uint64 minValue
     ) private view {
         require(output.scriptHash == sha256(_buildDepositScript(account, keyVersion)), ScriptMismatch(account, keyVersion));
-        require(!_isKeyRetired[keyVersion], KeyRetired(keyVersion));
         require(output.status == IExternalChain.Status.UNSPENT, OutputSpent(output.spentHeight));
         require(output.value >= minValue, DepositTooSmall(output.value, minValue));
-        uint256 required = output.coinbase ? OutputBatches.COINBASE_MATURITY : MIN_CONFIRMATIONS;
+        uint256 required = output.coinbase ? Math.max(OutputBatches.COINBASE_MATURITY, _MIN_CONFIRMATIONS) : _MIN_CONFIRMATIONS;
         require(output.confirmations >= required, InsufficientConfirmations(output.confirmations, required));
     }
 }

@@ -65,7 +65,7 @@ abstract contract LendPayments is LendRecords {
                 payee,
                 PaymentEncoding.Output(payout.surplusValue, _buildSurplusScript(outputId, payout)),
                 payment.feeRate,
-                DepositKeys.getWitnessSize(_custodianKeys[_deposits[outputId].keyVersion])
+                DepositKeys.getWitnessSize(_custodianKeys[_deposits[outputId].keyVersion], payout.coversColdKeys)
             );
         }
         payment.txid = PaymentEncoding.hashTransaction(payment.transaction);

@@ -33,6 +33,7 @@ abstract contract LendRecords is LendCollateral {
         payout.surplusValue = surplusValue;
         payout.surplusKeyVersion = keyVersion;
         payout.feeRate = feeRate;
+        payout.coversColdKeys = true;
         payout.externalBlockHash = _getExternalBlockHash(outputId);
         payout.payeeScript = payeeScript;
         emit PayoutCreated(outputId, _payoutOutputIds.length, payeeScript, _getPayeeValue(outputId, payout), surplusValue);

@@ -1,7 +1,6 @@
 // SPDX-License-Identifier: UNLICENSED
 pragma solidity ^0.8.28;
 
-import {IAccessControl} from "@openzeppelin/contracts/access/IAccessControl.sol";
 import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
@@ -22,13 +21,6 @@ abstract contract LendRegistration is LendRecords {
     error GasAlreadyGranted(address account);
     error GasGrantsExhausted();
     error CollateralTooSmallForGrant(uint64 collateral, uint64 minValue);
-
-    /// @dev The roles are in the next module.
-    modifier onlyHolder(bytes32 role) {
-        bool isHolder = IAccessControl(address(this)).hasRole(role, msg.sender);
-        require(isHolder, IAccessControl.AccessControlUnauthorizedAccount(msg.sender, role));
-        _;
-    }
 
     /// @notice An account that is already registered is skipped.
     function registerAccounts(address[] calldata accounts) external {
@@ -58,10 +50,17 @@ abstract contract LendRegistration is LendRecords {
     }
 
     /// @notice Replaces the terms, and adds the value of the call to the budget, which is the contract's native balance.
-    function updateGasGrantTerms(GasGrantTerms calldata terms) external payable onlyHolder(keccak256("TREASURER_ROLE")) {
+    function updateGasGrantTerms(GasGrantTerms calldata terms) public payable onlyHolder(keccak256("TREASURER_ROLE")) {
         require(terms.minCollateralValue != 0, InvalidParameter("minCollateralValue"));
         _gasGrantTerms = terms;
         emit GasGrantsConfigured(terms.grantWei, terms.minCollateralValue, terms.maxDailyCount, msg.value);
+    }
+
+    /// @notice `updateGasGrantTerms` for a caller that has read the terms, and must not undo a later change.
+    /// @param expectedHash `keccak256(abi.encode(getGasGrants().terms))` at that read.
+    function replaceGasGrantTerms(bytes32 expectedHash, GasGrantTerms calldata terms) external payable {
+        require(keccak256(abi.encode(_gasGrantTerms)) == expectedHash, ParametersChanged());
+        updateGasGrantTerms(terms);
     }
 
     function withdrawGasBudget(address payable recipient, uint256 withdrawnWei) external onlyHolder(keccak256("TREASURER_ROLE")) {

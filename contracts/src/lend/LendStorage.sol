@@ -63,6 +63,8 @@ abstract contract LendStorage {
         uint16 feeRate;
         /// PAID or STOLEN once that is recorded, and PENDING until then.
         PayoutStatus outcome;
+        /// Whether the fee also suffices for the witness of the cold keys. False before version 5, so that no txid changes.
+        bool coversColdKeys;
         /// The block of `outcome`. Until then, the block of the output, or else of its nearest predecessor.
         bytes32 externalBlockHash;
         bytes payeeScript;
@@ -75,10 +77,31 @@ abstract contract LendStorage {
         uint64 expiresAt;
     }
 
-    /// @dev The price that a feeder last reported, or approved for `forcePrice`.
+    /// @dev The price or fee rate that a feeder last reported, or the price that it approved for `forcePrice`.
     struct PriceReport {
         uint96 price;
         uint48 reportedAt;
+    }
+
+    /// @dev Recoveries of written-off debt. `amount` falls linearly to 0 between `updatedAt` and `vestedAt`.
+    struct UnvestedRecovery {
+        uint160 amount;
+        uint48 updatedAt;
+        uint48 vestedAt;
+    }
+
+    /// @dev A pass of `LendCoverage` over `_accounts`.
+    struct Coverage {
+        /// The lowest price at which the collateral covers each visited debt, and each later loan.
+        uint96 minPrice;
+        /// The values at the start of the pass.
+        uint64 cumulativeRate;
+        uint64 reorgCount;
+        bool isStarted;
+        bool isComplete;
+        uint64 nextIndex;
+        /// The sum of the visited debts that are not covered.
+        uint192 uncoveredDebt;
     }
 
     IERC20 internal _token;
@@ -88,6 +111,10 @@ abstract contract LendStorage {
     uint16 internal _maxFeeRate;
     /// @dev Also from version 4. Only then do loans and repayments write the totals.
     bool internal _hasVault;
+    /// @dev Version 5 adds these two, which fill the slot.
+    bool internal _isPriceDisputed;
+    /// @dev The start of a grace period without liquidations.
+    uint32 internal _unpausedAt;
 
     /// @dev Its interest rate includes `_premiumBps`.
     RiskParameters internal _parameters;
@@ -129,15 +156,17 @@ abstract contract LendStorage {
     /// @dev Version 3 has written these slots, and the mappings that they root.
     uint256[8] private _reserved;
 
-    // Version 4 appends the rest.
+    // Version 4 appends these.
 
     /// @dev Seconds; 0 disables the timelock.
     uint32 internal _timelockDelay;
     /// @dev The number of fresh reports that a price needs. Below 2, each report sets the price.
     uint8 internal _priceQuorum;
+    /// @dev From version 5, in free bytes. The feeder whose report alone set the price; 0 for any other price.
+    address internal _priceSetter;
     EnumerableSet.Bytes32Set internal _operationIds;
     mapping(bytes32 operationId => Operation) internal _operations;
-    /// @dev The keys of `_priceReports`. Each has the role of a price feed.
+    /// @dev The price feeds. One whose role precedes version 5 is missing until it reports.
     EnumerableSet.AddressSet internal _feeders;
     mapping(address feeder => PriceReport) internal _priceReports;
     address internal _forcedPriceApprover;
@@ -161,4 +190,15 @@ abstract contract LendStorage {
     /// @dev The UTC day of the last grant, and the number of grants on that day.
     uint32 internal _grantDay;
     uint32 internal _dailyGrantCount;
+
+    // Version 5 appends the rest.
+
+    bool internal _hasVersion5Storage;
+    /// @dev A lower bound, because it omits the grants before version 5.
+    uint16 internal _adminCount;
+    /// @dev The sender of the last `pause`; 0 if that preceded version 5.
+    address internal _pauser;
+    mapping(address feeder => PriceReport) internal _feeRateReports;
+    UnvestedRecovery internal _unvestedRecovery;
+    Coverage internal _coverage;
 }

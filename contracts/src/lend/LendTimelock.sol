@@ -4,13 +4,15 @@ pragma solidity ^0.8.28;
 import {AccessControlUpgradeable} from "@openzeppelin/contracts-upgradeable/access/AccessControlUpgradeable.sol";
 import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
-import {LendBase} from "./LendBase.sol";
+import {LendDebt} from "./LendDebt.sol";
 import {Operation} from "./LendTypes.sol";
 
 /// @notice The roles, and the timelock on every gain of power.
 /// @dev The holder of a role schedules the exact input of a call, and sends that call itself after the delay.
 /// It needs the role at both times, so a revocation disables its operations.
-abstract contract LendTimelock is LendBase, AccessControlUpgradeable {
+/// A *protected* role is one whose removal is a gain of power for the remaining admins. Revoking it needs the delay or
+/// a second account, and its holder can neither cancel that nor keep it from being scheduled.
+abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
     using EnumerableSet for EnumerableSet.Bytes32Set;
 
     bytes32 public constant PRICE_FEED_ROLE = keccak256("PRICE_FEED_ROLE");
@@ -28,6 +30,7 @@ abstract contract LendTimelock is LendBase, AccessControlUpgradeable {
 
     event TimelockUpdated(uint32 delay);
     event OperationScheduled(bytes32 indexed operationId, address indexed sender, uint48 readyAt, bytes input);
+    event OperationPostponed(bytes32 indexed operationId, uint48 readyAt);
     event OperationCanceled(bytes32 indexed operationId);
     event OperationExecuted(bytes32 indexed operationId);
 
@@ -35,48 +38,55 @@ abstract contract LendTimelock is LendBase, AccessControlUpgradeable {
     error OperationAlreadyScheduled(bytes32 operationId);
     error OperationNotReady(bytes32 operationId, uint256 remainingSeconds);
     error TooManyOperations(uint256 maxCount);
+    error RoleNotHeld(bytes32 role, address account);
+    error LastAdmin();
+    error OwnRevocation();
 
     modifier timelocked(bytes32 role) {
         _consumeOperation(role, keccak256(msg.data));
         _;
     }
 
-    /// @notice Starts the delay of the caller's call with `input`. It needs the role of an admin or an upgrader.
+    /// @notice Starts the delay of the caller's call with `input`. It needs the role of an admin, upgrader or treasurer.
     function scheduleOperation(bytes calldata input) external returns (bytes32 operationId) {
-        if (!hasRole(UPGRADER_ROLE, msg.sender)) _checkRole(DEFAULT_ADMIN_ROLE);
+        if (!_maySchedule(msg.sender)) _checkRole(DEFAULT_ADMIN_ROLE);
         require(input.length >= 4 && input.length <= MAX_INPUT_BYTES, InvalidParameter("input"));
-        operationId = _computeOperationId(keccak256(input));
+        operationId = _computeOperationId(msg.sender, keccak256(input));
         require(_isExpired(_operations[operationId]), OperationAlreadyScheduled(operationId));
         _operationIds.add(operationId);
-        require(_operationIds.length() <= MAX_OPERATIONS, TooManyOperations(MAX_OPERATIONS));
+        // The number of holders bounds that of the revocations.
+        bool isRevocation = hasRole(DEFAULT_ADMIN_ROLE, msg.sender) && _findRevokedHolder(input) != address(0);
+        require(isRevocation || _operationIds.length() <= MAX_OPERATIONS, TooManyOperations(MAX_OPERATIONS));
         uint48 readyAt = uint48(block.timestamp + _timelockDelay);
         _operations[operationId] = Operation(msg.sender, readyAt, readyAt + EXECUTION_PERIOD, input);
         emit OperationScheduled(operationId, msg.sender, readyAt, input);
     }
 
     /// @notice Its sender, an admin or a guardian may cancel an operation, and anyone an expired one.
-    /// A guardian cannot cancel the revocation of a guardian, so it cannot block its replacement.
+    /// No account can cancel another's revocation of its own role.
     function cancelOperation(bytes32 operationId) external {
         require(_operationIds.contains(operationId), OperationNotScheduled(operationId));
         Operation storage operation = _operations[operationId];
-        bool mayCancel = msg.sender == operation.sender ||
-            _isExpired(operation) ||
-            (hasRole(GUARDIAN_ROLE, msg.sender) && !_revokesGuardian(operation.input));
-        if (!mayCancel) _checkRole(DEFAULT_ADMIN_ROLE);
-        _deleteOperation(operationId);
-        emit OperationCanceled(operationId);
+        if (msg.sender != operation.sender && !_isExpired(operation)) {
+            if (!hasRole(GUARDIAN_ROLE, msg.sender)) _checkRole(DEFAULT_ADMIN_ROLE);
+            require(_findRevokedHolder(operation.input) != msg.sender, OwnRevocation());
+        }
+        _cancelOperation(operationId);
     }
 
+    /// @notice A longer delay starts anew for each scheduled operation.
     /// @param delay Seconds. It should exceed the time in which a release is paid. 0 disables the timelock.
     function setTimelock(uint32 delay) external timelocked(DEFAULT_ADMIN_ROLE) {
         require(delay <= MAX_DELAY, InvalidParameter("delay"));
+        bool isLonger = delay > _timelockDelay;
         _timelockDelay = delay;
         emit TimelockUpdated(delay);
+        if (isLonger) _restartDelays();
     }
 
-    /// @notice The check of `upgradeToAndCall`, whose input has `inputHash`. A direct call only cancels the caller's operation.
-    function authorizeUpgrade(bytes32 inputHash) external {
-        _consumeOperation(UPGRADER_ROLE, inputHash);
+    /// @notice The check of a timelocked call in another module. A direct call only cancels the caller's operation.
+    function authorizeCall(bytes32 role, bytes32 inputHash) external {
+        _consumeOperation(role, inputHash);
     }
 
     function getTimelock() external view returns (uint32 delay) {
@@ -93,22 +103,85 @@ abstract contract LendTimelock is LendBase, AccessControlUpgradeable {
         _grantRole(role, account);
     }
 
-    /// @notice It is immediate, except for a guardian, whose removal is a gain of power for the admins.
+    /// @notice It is immediate, except for a protected role of another account. An admin schedules that revocation, and
+    /// a second admin or a guardian can then send it at once. If the first sends it after the delay, all other delays restart.
     function revokeRole(bytes32 role, address account) public override {
-        if (role == GUARDIAN_ROLE) _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
-        super.revokeRole(role, account);
+        require(hasRole(role, account), RoleNotHeld(role, account));
+        if (account == msg.sender || !_isProtected(role, account)) {
+            _checkRole(DEFAULT_ADMIN_ROLE);
+        } else if (!_confirmRevocation(account)) {
+            _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
+            _restartDelays();
+        }
+        _revokeRole(role, account);
+    }
+
+    function _grantRole(bytes32 role, address account) internal virtual override returns (bool isGranted) {
+        isGranted = super._grantRole(role, account);
+        if (isGranted && role == DEFAULT_ADMIN_ROLE) ++_adminCount;
+    }
+
+    /// @dev The revocation of another account's role always leaves the admin that ordered it.
+    function _revokeRole(bytes32 role, address account) internal virtual override returns (bool) {
+        if (!super._revokeRole(role, account)) return false;
+        if (role == DEFAULT_ADMIN_ROLE) {
+            require(account != msg.sender || _adminCount > 1, LastAdmin());
+            if (_adminCount != 0) --_adminCount;
+        }
+        if (_maySchedule(account)) return true;
+        for (uint256 count = _operationIds.length(); count != 0; --count) {
+            bytes32 operationId = _operationIds.at(count - 1);
+            if (_operations[operationId].sender == account) _cancelOperation(operationId);
+        }
+        return true;
+    }
+
+    /// @dev Makes each operation that has not expired wait for at least one whole delay from now.
+    function _restartDelays() internal {
+        uint48 readyAt = uint48(block.timestamp + _timelockDelay);
+        for (uint256 index; index < _operationIds.length(); ++index) {
+            bytes32 operationId = _operationIds.at(index);
+            Operation storage operation = _operations[operationId];
+            if (_isExpired(operation) || operation.readyAt >= readyAt) continue;
+            (operation.readyAt, operation.expiresAt) = (readyAt, readyAt + EXECUTION_PERIOD);
+            emit OperationPostponed(operationId, readyAt);
+        }
     }
 
     /// @dev Reverts unless the caller has `role`, and the timelock is disabled or the call with `inputHash` is ready.
     function _consumeOperation(bytes32 role, bytes32 inputHash) internal {
         _checkRole(role);
         if (_timelockDelay == 0) return;
-        bytes32 operationId = _computeOperationId(inputHash);
+        bytes32 operationId = _computeOperationId(msg.sender, inputHash);
         Operation storage operation = _operations[operationId];
         require(!_isExpired(operation), OperationNotScheduled(operationId));
         if (block.timestamp < operation.readyAt) revert OperationNotReady(operationId, operation.readyAt - block.timestamp);
         _deleteOperation(operationId);
         emit OperationExecuted(operationId);
+    }
+
+    function _isProtected(bytes32 role, address) internal view virtual returns (bool) {
+        return role == DEFAULT_ADMIN_ROLE || role == GUARDIAN_ROLE;
+    }
+
+    /// @dev Consumes the operation with which a third account, an admin, has scheduled the current call, if there is one.
+    function _confirmRevocation(address account) private returns (bool isConfirmed) {
+        if (!hasRole(DEFAULT_ADMIN_ROLE, msg.sender) && !hasRole(GUARDIAN_ROLE, msg.sender)) return false;
+        bytes32 inputHash = keccak256(msg.data);
+        for (uint256 index; index < _operationIds.length(); ++index) {
+            bytes32 operationId = _operationIds.at(index);
+            address sender = _operations[operationId].sender;
+            if (operationId != _computeOperationId(sender, inputHash) || _isExpired(_operations[operationId])) continue;
+            if (sender == msg.sender || sender == account || !hasRole(DEFAULT_ADMIN_ROLE, sender)) continue;
+            _deleteOperation(operationId);
+            emit OperationExecuted(operationId);
+            return true;
+        }
+    }
+
+    function _cancelOperation(bytes32 operationId) private {
+        _deleteOperation(operationId);
+        emit OperationCanceled(operationId);
     }
 
     function _deleteOperation(bytes32 operationId) private {
@@ -121,15 +194,22 @@ abstract contract LendTimelock is LendBase, AccessControlUpgradeable {
         return block.timestamp >= operation.expiresAt;
     }
 
-    function _computeOperationId(bytes32 inputHash) private view returns (bytes32) {
-        return keccak256(abi.encode(msg.sender, inputHash));
+    function _maySchedule(address account) private view returns (bool) {
+        return hasRole(DEFAULT_ADMIN_ROLE, account) || hasRole(UPGRADER_ROLE, account) || hasRole(TREASURER_ROLE, account);
     }
 
-    function _revokesGuardian(bytes memory input) private pure returns (bool) {
-        bytes32 firstArgument;
+    /// @return account 0 unless `input` is exactly the call that revokes a role which `account` holds.
+    function _findRevokedHolder(bytes memory input) private view returns (address account) {
+        bytes32 role;
         assembly ("memory-safe") {
-            firstArgument := mload(add(input, 36))
+            role := mload(add(input, 36))
+            account := shr(96, mload(add(input, 80)))
         }
-        return input.length >= 36 && bytes4(input) == this.revokeRole.selector && firstArgument == GUARDIAN_ROLE;
+        bool isRevocation = keccak256(input) == keccak256(abi.encodeCall(this.revokeRole, (role, account)));
+        return isRevocation && hasRole(role, account) ? account : address(0);
+    }
+
+    function _computeOperationId(address sender, bytes32 inputHash) private pure returns (bytes32) {
+        return keccak256(abi.encode(sender, inputHash));
     }
 }

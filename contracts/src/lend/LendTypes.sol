@@ -6,6 +6,7 @@ pragma solidity ^0.8.28;
 
 /// @dev Bounds the cost of rechecking a position. It equals the width of `Position.impairedMask`.
 uint256 constant MAX_POSITION_DEPOSITS = 32;
+/// @dev The lower bound of `getMinConfirmations`.
 uint256 constant MIN_CONFIRMATIONS = 6;
 uint256 constant SATOSHIS_PER_COIN = 1e8;
 /// @dev 100% in basis points.
@@ -145,7 +146,8 @@ struct VaultTerms {
     uint16 maxPremiumBps;
 }
 
-/// @dev The assets of the vault are `poolBalance + totalDebt`.
+/// @dev The assets of the vault are `poolBalance + totalDebt`. The unvested recovery is deducted from the first, and any
+/// rest of it from the second.
 struct VaultView {
     /// 0 before `openVault`.
     address vault;

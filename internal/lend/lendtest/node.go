@@ -45,7 +45,13 @@ func NewNode(t testing.TB) *Node { return NewNodeWithSpentWindow(t, SpentWindow)
 // NewNodeWithSpentWindow is NewNode with a spent window of blockCount.
 func NewNodeWithSpentWindow(t testing.TB, blockCount uint32) *Node {
 	t.Helper()
-	harness := executiontest.NewHarness(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = blockCount })
+	return NewCustomNode(t, func(genesis *protocol.Genesis) { genesis.External.SpentWindow = blockCount })
+}
+
+// NewCustomNode is NewNode with the genesis that editGenesis makes of the default one.
+func NewCustomNode(t testing.TB, editGenesis func(*protocol.Genesis)) *Node {
+	t.Helper()
+	harness := executiontest.NewHarness(t, editGenesis)
 	genesisPath := filepath.Join(t.TempDir(), "genesis.json")
 	require.NoError(t, configfile.WriteJSON(genesisPath, &harness.Network.Genesis, 0o600))
 	verifier, err := client.LoadVerifier(genesisPath)

@@ -3,6 +3,7 @@ package liquidator_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -36,6 +37,7 @@ func TestWorstPositionsAreLiquidatedFirstWithinTheBalance(t *testing.T) {
 	require.Equal(t, height, f.GetHeadPayload().Height, "a paused contract costs no gas")
 
 	f.requireSuccess(f.operator.Unpause(ctx))
+	f.AdvanceTime(30 * time.Minute) // The grace period.
 	f.restartLiquidator(18_000)
 	require.Zero(t, f.runHealthyRound(2, 1, 2))
 	f.restartLiquidator(20)

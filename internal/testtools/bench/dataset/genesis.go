@@ -106,7 +106,7 @@ func (d *Dataset) setUpAccounts(machine *machine, firstIndex, endIndex int) {
 	clear(machine.state.writes)
 	callLend(operator, lendBinding.PackSetPrice(new(big.Int).Lsh(price, 1)))
 	for index := firstIndex; index < endIndex; index++ {
-		callToken(operator, tokenBinding.PackMint(d.Addresses[index], big.NewInt(AccountTokenBalance)))
+		callLend(operator, lendBinding.PackMintTokens(d.Addresses[index], big.NewInt(AccountTokenBalance)))
 		d.fillWatchlist(machine, index)
 	}
 	for index := firstIndex; index < min(endIndex, len(d.Positions)); index++ {
