@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 )
@@ -20,9 +20,12 @@ const (
 	maxTransactionBytes = 128 << 10
 	// replacementBumpPercent is the least rise of both fee caps that replaces a transaction.
 	replacementBumpPercent = 10
-	// maxSenderNonces bounds how far a client's nonces run ahead of execution. It covers two seconds
+	// MaxSenderNonces bounds how far a client's nonces run ahead of execution. It covers two seconds
 	// of a key that sends 2,000 transactions a second.
-	maxSenderNonces = 4096
+	MaxSenderNonces = 4096
+
+	// maxComparedVariants bounds the peers' variants that a replacement must outbid. Most nodes hold none of them anyway.
+	maxComparedVariants = 4
 
 	submissionLifetime = 2 * time.Minute
 )
@@ -33,9 +36,13 @@ func (p *Pool) CheckTransaction(transaction *execution.Transaction) error {
 	return err
 }
 
-// NewEntry is CheckTransaction for a transaction that may then enter the pool.
+// NewEntry is CheckTransaction for a peer's transaction that may then enter the pool.
 func (p *Pool) NewEntry(transaction *execution.Transaction) (*Entry, error) {
-	head, err := p.syncHead()
+	return p.newEntry(p.peerLocks, transaction)
+}
+
+func (p *Pool) newEntry(locks poolLocks, transaction *execution.Transaction) (*Entry, error) {
+	head, err := p.syncHead(locks)
 	if err != nil {
 		return nil, err
 	}
@@ -73,15 +80,15 @@ func (p *Pool) admitLocal(client Client, candidate *Entry, sender SenderState) (
 			return nil, err
 		}
 	} else if e.submission == nil {
-		if err := p.reserveCapacity(p.local, e, sender); err != nil {
+		if err := p.adoptEntry(e, sender, now); err != nil {
 			return nil, err
 		}
-		e.setQuota(p.local)
 	}
 	e.expiresAt = now.Add(submissionLifetime)
 	if e.submission == nil {
 		e.submission = newSubmission(e.Hash())
 		e.submission.admittedAt = now
+		e.account.addSubmission(e)
 		p.unforwarded = append(p.unforwarded, e)
 		if len(p.unforwarded) == 1 {
 			p.environment.RequestTick()
@@ -90,19 +97,36 @@ func (p *Pool) admitLocal(client Client, candidate *Entry, sender SenderState) (
 	return e.submission, nil
 }
 
+// adoptEntry charges a peer's entry to the clients. A nonce has only one submission, so e must be able to replace an earlier one.
+func (p *Pool) adoptEntry(e *Entry, sender SenderState, now time.Time) error {
+	if replaced := e.account.submissions.findEntry(e.nonce); replaced != nil {
+		if err := p.checkReplacement(replaced, e); err != nil {
+			return err
+		}
+	}
+	if err := p.reserveCapacity(p.local, e, sender, now); err != nil {
+		return err
+	}
+	e.setQuota(p.local)
+	p.replaceSubmission(e)
+	return nil
+}
+
+// replaceSubmission drops the earlier submission with the nonce of e. A peer's variant stays, because witnesses may still time it, and e may be skipped.
+func (p *Pool) replaceSubmission(e *Entry) {
+	if replaced := e.account.submissions.findEntry(e.nonce); replaced != nil {
+		p.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, e.Hash()))
+	}
+}
+
 func (p *Pool) insertLocal(client Client, candidate *Entry, sender SenderState, now time.Time) error {
 	if err := cmp.Or(p.checkClientRules(candidate, sender), p.checkSenderCongestion(client, candidate)); err != nil {
 		return err
 	}
-	if err := p.reserveCapacity(p.local, candidate, sender); err != nil {
+	if err := p.insertEntry(candidate, sender, p.local, now); err != nil {
 		return err
 	}
-	for _, replaced := range slices.Clone(p.table.listVariants(candidate.Sender, candidate.nonce)) {
-		if replaced.submission != nil { // Witnesses may still time a peer's variant, and candidate may be skipped.
-			p.table.removeEntry(replaced, fmt.Errorf("%w by %s", ErrReplaced, candidate.Hash()))
-		}
-	}
-	p.table.addEntry(candidate, sender, p.local, now)
+	p.replaceSubmission(candidate)
 	return nil
 }
 
@@ -113,25 +137,44 @@ func (p *Pool) checkClientRules(candidate *Entry, sender SenderState) error {
 	if baseFee := p.head.Load().nextBaseFee; candidate.feeCap < baseFee {
 		return fmt.Errorf("%w: maxFeePerGas %d, base fee %d", core.ErrFeeCapTooLow, candidate.feeCap, baseFee)
 	}
-	if offset := candidate.nonce - sender.Nonce; offset >= maxSenderNonces {
-		return fmt.Errorf("%w: %w: it is %d above the sender's next nonce, the limit is %d", ErrOverloaded, core.ErrNonceTooHigh, offset, maxSenderNonces-1)
+	if offset := candidate.nonce - sender.Nonce; offset >= MaxSenderNonces {
+		return fmt.Errorf("%w: %w: it is %d above the sender's next nonce, the limit is %d", ErrOverloaded, core.ErrNonceTooHigh, offset, MaxSenderNonces-1)
 	}
 	a := p.table.accountByAddress[candidate.Sender]
 	if a == nil {
 		return nil
 	}
-	totalCost := candidate.cost
-	for _, pooled := range a.entries {
-		if pooled.nonce == candidate.nonce {
-			if err := p.checkReplacement(pooled, candidate); err != nil {
-				return err
-			}
-		} else if pooled.nonce < candidate.nonce && pooled.submission != nil {
-			totalCost.Add(&totalCost, &pooled.cost)
-		}
+	if err := p.checkVariants(a, candidate); err != nil {
+		return err
+	}
+	// The usual candidate has the highest nonce, so this visits no entry.
+	totalCost := new(uint256.Int).Add(&a.submittedCost, &candidate.cost)
+	for _, later := range a.submissions[a.submissions.findNonce(candidate.nonce):] {
+		totalCost.Sub(totalCost, &later.cost)
 	}
 	if totalCost.Gt(&sender.Balance) {
 		return fmt.Errorf("%w: balance %s, cost including pooled transactions %s", core.ErrInsufficientFunds, sender.Balance.Dec(), totalCost.Dec())
+	}
+	return nil
+}
+
+// checkVariants requires that candidate can replace this node's submission with its nonce, and the newest variants of peers.
+func (p *Pool) checkVariants(a *account, candidate *Entry) error {
+	oldest := a.findVariant(candidate.nonce)
+	if oldest == nil {
+		return nil
+	}
+	if submitted := a.submissions.findEntry(candidate.nonce); submitted != nil {
+		if err := p.checkReplacement(submitted, candidate); err != nil {
+			return err
+		}
+	}
+	variant := oldest
+	for range maxComparedVariants {
+		variant = variant.previousVariant
+		if err := p.checkReplacement(variant, candidate); err != nil || variant == oldest {
+			return err
+		}
 	}
 	return nil
 }

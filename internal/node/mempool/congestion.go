@@ -100,13 +100,13 @@ func (p *Pool) IsCongested() bool { return p.isCongested.Load() }
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
-	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || p.local.count == 0 {
+	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return
 	}
 	c.refusedTips, c.isHeavy, c.isRepetition = make(map[int]int64), make(map[common.Address]bool), make(map[request]bool)
 	var delayedTip int64
 	for _, a := range p.table.accounts {
-		if a.hasSubmission() {
+		if len(a.submissions) > 0 {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
 		}
 	}
@@ -173,7 +173,7 @@ func (p *Pool) checkCongestion(next request, o *offer, tip int64) error {
 // checkSenderCongestion admits a replacement and a missing nonce, which shorten the sender's wait.
 func (p *Pool) checkSenderCongestion(client Client, candidate *Entry) error {
 	isHeavy, isRefused := p.congestion.isHeavy[candidate.Sender]
-	if a := p.table.accountByAddress[candidate.Sender]; !isRefused || a == nil || candidate.nonce <= a.entries[len(a.entries)-1].nonce {
+	if a := p.table.accountByAddress[candidate.Sender]; !isRefused || a == nil || candidate.nonce <= a.getLastNonce() {
 		return nil
 	}
 	if isHeavy {
@@ -195,12 +195,12 @@ func (c *congestion) addRefusal(refused request) {
 // the work in the recent full blocks, which is the half that goes by tip. The result is at most the base fee, so
 // that bots which bid a multiple of it cannot raise it without bound.
 func (p *Pool) GetCompetingTip() *big.Int {
-	head, err := p.syncHead()
+	head, err := p.syncHead(p.clientLocks)
 	if err != nil {
 		return nil // Tick reports it.
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.clientLocks.table.Lock()
+	defer p.clientLocks.table.Unlock()
 	if !p.congestion.hasFullBlock() {
 		return nil
 	}

@@ -18,7 +18,10 @@ import (
 // maxStateReadAttempts bounds the reads of one sender. Only catch-up moves the head this often.
 const maxStateReadAttempts = 8
 
-var errCatchingUp = errkind.Unavailablef("this node is catching up: its head changed during %d reads of an account", maxStateReadAttempts)
+var (
+	errCatchingUp    = errkind.Unavailablef("this node is catching up: its head changed during %d reads of an account", maxStateReadAttempts)
+	errSkippedBlocks = fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired)
+)
 
 // chainHead is an immutable view of one executed block.
 type chainHead struct {
@@ -32,13 +35,13 @@ type chainHead struct {
 
 // syncHead applies the newly executed blocks to the pool. Every operation starts with it, so a
 // client that has seen a block never gets an answer from older state.
-func (p *Pool) syncHead() (*chainHead, error) {
+func (p *Pool) syncHead(locks poolLocks) (*chainHead, error) {
 	chainHead := p.environment.Chain.Head()
 	if head := p.head.Load(); head != nil && head.Height() == chainHead.Load().Height() {
 		return head, nil
 	}
-	p.headMutex.Lock()
-	defer p.headMutex.Unlock()
+	locks.head.Lock()
+	defer locks.head.Unlock()
 	for {
 		// During catch-up, execution can prune a state before this goroutine opens it.
 		latest := chainHead.Load()
@@ -68,7 +71,7 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 	nextBaseFee := execution.ComputeNextBaseFee(p.capacity, latest.ExtractHeader())
 	head := &chainHead{Block: latest, header: latest.Header(), nextBaseFee: ClampFee(nextBaseFee), state: state}
 	for hasSkippedBlocks && len(p.table.accounts) > 0 {
-		p.table.removeEntry(p.table.accounts[0].entries[0], fmt.Errorf("%w: this node skipped blocks that may include it", ErrExpired))
+		p.table.removeEntry(p.table.accounts[0].entries[0], errSkippedBlocks)
 	}
 	for index := 1; index < len(blocks); index++ {
 		p.recordUsage(blocks[index])
@@ -79,7 +82,6 @@ func (p *Pool) advanceHead(latest *execution.Block) (*chainHead, error) {
 	p.head.Store(head)
 	p.table.markBlockedRelaysStale(head, p.config.Now())
 	p.payloads.setExecutedHeight(head.Height())
-	p.discardEvictionRanks()
 	p.updateRefusals()
 	return head, nil
 }
@@ -150,28 +152,38 @@ func (p *Pool) applyBlock(block *execution.Block) {
 		a.advancedAt = now
 		if len(a.entries) > 0 {
 			deductCost(&a.Balance, uint256.MustFromBig(transaction.Cost()))
+			p.unblockRanks(a, a.Nonce, now)
 		}
 		if executed != nil {
 			t.applyAuthorizations(executed)
 		}
 	}
-	for _, skipped := range block.Skipped {
-		if e := t.entryByHash[skipped.Hash]; e != nil && skipped.IsDeferred {
-			e.wasDeferred = true
-		} else if e != nil {
-			t.rejectEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
-		}
-	}
+	t.applySkipped(block)
 }
 
-func (t *table) rejectEntry(e *Entry, outcome error) {
-	for _, variant := range t.listVariants(e.Sender, e.nonce) {
-		if variant.quota != e.quota {
-			variant.skippedVariantCount++
+func (t *table) applySkipped(block *execution.Block) {
+	// Each nonce counts once in a block, because it can have as many variants as the block has skipped entries.
+	isCounted := make(map[execution.Authority]bool)
+	for _, skipped := range block.Skipped {
+		e := t.entryByHash[skipped.Hash]
+		if e == nil {
+			continue
 		}
+		if skipped.IsDeferred {
+			e.wasDeferred = true
+			continue
+		}
+		if key := (execution.Authority{Address: e.Sender, Nonce: e.nonce}); !isCounted[key] {
+			isCounted[key] = true
+			for variant := range e.iterateVariants {
+				if variant.quota != e.quota {
+					variant.skippedVariantCount++
+				}
+			}
+		}
+		t.markStale(e.account)
+		t.removeEntry(e, fmt.Errorf("%w in block %d: %w", ErrSkipped, block.Height(), skipped.Reason))
 	}
-	t.stale = append(t.stale, e.account)
-	t.removeEntry(e, outcome)
 }
 
 // applyAuthorizations follows the execution of e. Until their next state read, the signers count as delegated.
@@ -179,7 +191,7 @@ func (t *table) applyAuthorizations(e *Entry) {
 	for _, authority := range e.ListRecoveredAuthorities() {
 		if a := t.accountByAddress[authority.Address]; a != nil && a.Nonce == authority.Nonce {
 			a.IsDelegated = true
-			t.stale = append(t.stale, a)
+			t.markStale(a)
 			t.advanceNonce(a, authority.Nonce+1)
 		}
 	}
@@ -206,9 +218,9 @@ func ReadSender(state State, address common.Address) (SenderState, error) {
 
 // accessSenders reads the state of addresses without the mutex. It then updates their accounts and
 // calls access under the mutex, while that state is still the head's.
-func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.Address]SenderState) error) error {
+func (p *Pool) accessSenders(locks poolLocks, addresses []common.Address, access func(map[common.Address]SenderState) error) error {
 	for range maxStateReadAttempts {
-		head, err := p.syncHead()
+		head, err := p.syncHead(locks)
 		if err != nil {
 			return err
 		}
@@ -218,11 +230,13 @@ func (p *Pool) accessSenders(addresses []common.Address, access func(map[common.
 		} else if err != nil {
 			return err
 		}
-		if isCurrent, err := p.runAtHead(head, func() error {
+		if isCurrent, err := p.runAtHead(locks, head, func() error {
+			now := p.config.Now()
 			for _, address := range addresses {
 				if a := p.table.accountByAddress[address]; a != nil {
 					a.Balance, a.IsDelegated, a.readHeight = senders[address].Balance, senders[address].IsDelegated, head.Height()
 					p.table.advanceNonce(a, senders[address].Nonce)
+					p.unblockRanks(a, a.Nonce, now)
 				}
 			}
 			return access(senders)
@@ -249,9 +263,9 @@ func readSenders(state State, addresses ...common.Address) (map[common.Address]S
 }
 
 // runAtHead runs call under the mutex, unless head has been superseded.
-func (p *Pool) runAtHead(head *chainHead, call func() error) (isCurrent bool, err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+func (p *Pool) runAtHead(locks poolLocks, head *chainHead, call func() error) (isCurrent bool, err error) {
+	locks.table.Lock()
+	defer locks.table.Unlock()
 	if p.head.Load() != head {
 		return false, nil
 	}

@@ -10,20 +10,30 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// peerLifetime is that of a peer's transaction, and of its mark as late. Each message that repeats the transaction renews it.
-const peerLifetime = 5 * time.Second
+const (
+	// peerLifetime is that of a peer's transaction, and of its mark as late. Each message that repeats the transaction renews it.
+	peerLifetime = 5 * time.Second
+	// maxPeerNonces bounds how far a peer's nonces run ahead of this node's execution, which may be behind the peer's.
+	maxPeerNonces = 2 * MaxSenderNonces
+)
 
 // Received is a transaction that a validator has forwarded or relayed.
 type Received struct {
 	*Entry
+	Source
+}
+
+// Source is the way in which a validator has sent a transaction.
+type Source struct {
 	From      quorum.ValidatorIndex
 	IsRelayed bool
 }
 
 // RenewPooled renews those of encodings that are pooled, and returns the indexes of those that need validation.
-func (p *Pool) RenewPooled(encodings [][]byte, isRelayed bool) (missing []int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+// getSource takes an index of encodings.
+func (p *Pool) RenewPooled(encodings [][]byte, getSource func(index int) Source) (missing []int) {
+	p.peerLocks.table.Lock()
+	defer p.peerLocks.table.Unlock()
 	now := p.config.Now()
 	for index, raw := range encodings {
 		e := p.table.findEncoding(raw)
@@ -31,34 +41,42 @@ func (p *Pool) RenewPooled(encodings [][]byte, isRelayed bool) (missing []int) {
 			if !p.table.isRecentlyExecuted(raw) {
 				missing = append(missing, index)
 			}
-			continue
+		} else if source := getSource(index); p.isPeer(source.From) {
+			p.renewEntry(e, source, now)
 		}
-		if isRelayed && !now.Before(e.lateUntil) { // The witness may have seen a transfer that funds the sender.
-			p.table.stale = append(p.table.stale, e.account)
-		}
-		p.table.renewEntry(e, isRelayed, now)
 	}
 	return missing
 }
 
-func (t *table) renewEntry(e *Entry, isRelayed bool, now time.Time) {
+// isPeer is false only if the epoch has changed since a message of from arrived.
+func (p *Pool) isPeer(from quorum.ValidatorIndex) bool { return int(from) < len(p.peers) }
+
+func (p *Pool) renewEntry(e *Entry, source Source, now time.Time) {
 	until := now.Add(peerLifetime)
 	if e.expiresAt.Before(until) {
 		e.expiresAt = until
 	}
-	if isRelayed {
-		e.lateUntil = until
-		if !e.account.isRelayed {
-			e.account.isRelayed, t.relayed = true, append(t.relayed, e.account)
-		}
+	if !source.IsRelayed {
+		return
+	}
+	a, witness, wasLate := e.account, p.peers[source.From], now.Before(e.lateUntil)
+	e.lateUntil = until
+	a.recordLateEntry(e, now)
+	p.watchRelayedSender(a, witness, now)
+	if !wasLate && e.rank.isBlocked && a.readHeight < p.payloads.executedHeight { // The witness may have seen a transfer that funds the sender.
+		p.table.chargeRead(a, now)
+	}
+	// Otherwise a liar that has sent e first could evict it by filling its own quota, while honest witnesses time it.
+	if e.submission == nil && witness.weight+ComputeWeight(e.Raw) < e.quota.weight {
+		e.setQuota(witness)
 	}
 }
 
 // NewOutbidTest returns a function that reports whether an unvalidated transaction claims a higher tip than
 // half of the work of the recent full blocks paid. Without such blocks it is always false.
 func (p *Pool) NewOutbidTest() func(raw []byte) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.peerLocks.table.Lock()
+	defer p.peerLocks.table.Unlock()
 	if !p.congestion.hasFullBlock() {
 		return func([]byte) bool { return false }
 	}
@@ -76,7 +94,7 @@ func (p *Pool) AdmitReceived(batch []Received) error {
 	for index, received := range batch {
 		addresses[index] = received.Sender
 	}
-	return p.accessSenders(addresses, func(senders map[common.Address]SenderState) error {
+	return p.accessSenders(p.peerLocks, addresses, func(senders map[common.Address]SenderState) error {
 		now := p.config.Now()
 		for _, received := range batch {
 			p.admitFromPeer(received, senders[received.Sender], now)
@@ -90,14 +108,15 @@ func (p *Pool) admitFromPeer(received Received, sender SenderState, now time.Tim
 	if err := CheckSender(received.Entry, sender); err != nil && (!received.IsRelayed || !errors.Is(err, core.ErrInsufficientFunds)) {
 		return
 	}
+	// No honest peer holds a transaction that is underpriced at every base fee, and its sender would need no funds.
+	if !p.isPeer(received.From) || received.nonce-sender.Nonce >= maxPeerNonces || uint64(received.feeCap) < p.capacity.Rules.MinBaseFee {
+		return
+	}
 	e := p.table.entryByHash[received.Hash()]
 	if e == nil {
-		// The epoch may have changed since the message arrived.
-		if int(received.From) >= len(p.peers) || p.reserveCapacity(p.peers[received.From], received.Entry, sender) != nil {
+		if e = received.Entry; p.insertEntry(e, sender, p.peers[received.From], now) != nil {
 			return
 		}
-		e = received.Entry
-		p.table.addEntry(e, sender, p.peers[received.From], now)
 	}
-	p.table.renewEntry(e, received.IsRelayed, now)
+	p.renewEntry(e, received.Source, now)
 }

@@ -19,21 +19,20 @@ type nonceChain struct {
 	isRestricted bool
 
 	account *account
-	// following has the account's entries above entry. balance and chargedBytes count those up to entry.
-	following    []*Entry
+	// following has the account's nonces above entry. balance and chargedBytes count those up to entry.
+	following    entryList
 	balance      uint256.Int
 	chargedBytes int
 }
 
 // startChain returns the chain of a from nonce on. Its entries below nonce count as ordered, and use its balance.
 func (a *account) startChain(nonce uint64, head *chainHead) nonceChain {
-	index := a.findNonce(nonce)
+	index := a.entries.findNonce(nonce)
 	c := nonceChain{head: head, account: a, following: a.entries[index:], balance: a.Balance, tip: math.MaxInt64}
-	for entries := a.entries[:index]; len(entries) > 0; {
-		ordered := entries[0]
-		for ; len(entries) > 0 && entries[0].nonce == ordered.nonce; entries = entries[1:] {
-			if entries[0].orderedHeight > ordered.orderedHeight {
-				ordered = entries[0]
+	for _, ordered := range a.entries[:index] {
+		for variant := range ordered.iterateVariants {
+			if variant.orderedHeight > ordered.orderedHeight {
+				ordered = variant
 			}
 		}
 		c.chargeEntry(ordered)
@@ -54,10 +53,13 @@ func (c *nonceChain) chargeEntry(e *Entry) {
 // selectVariant moves to the affordable variant of nonce with the highest tip. One that has waited while execution
 // rejected more of the others goes first, so that variants which are never paid cannot exclude it.
 func (c *nonceChain) selectVariant(nonce uint64) {
+	c.entry = nil
+	if len(c.following) == 0 || c.following[0].nonce != nonce {
+		return
+	}
 	baseFee := c.head.nextBaseFee
 	var best *Entry
-	for ; len(c.following) > 0 && c.following[0].nonce == nonce; c.following = c.following[1:] {
-		e := c.following[0]
+	for e := range c.following[0].iterateVariants {
 		if e.cost.Gt(&c.balance) || e.getTip(baseFee) < 0 {
 			continue
 		}
@@ -65,7 +67,7 @@ func (c *nonceChain) selectVariant(nonce uint64) {
 			best = e
 		}
 	}
-	if c.entry = best; best == nil {
+	if c.entry, c.following = best, c.following[1:]; best == nil {
 		return
 	}
 	c.chargeEntry(best)

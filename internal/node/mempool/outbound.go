@@ -103,7 +103,22 @@ func (p *Pool) MarkForwarded(entries []*Entry) (unordered []*Entry) {
 
 // ListUnordered returns the submissions of at least minAge that no payload holds: the executable ones in the order in which
 // a leader would take them, and then the others that a leader may be able to use, in order of their distance from the sender's nonce.
-func (p *Pool) ListUnordered(minAge time.Duration) (unordered []*Entry) {
+func (p *Pool) ListUnordered(minAge time.Duration) []*Entry {
+	unordered, blocked := p.splitUnordered(minAge)
+	slices.SortStableFunc(blocked, func(a, b blockedEntry) int { return cmp.Compare(a.distance, b.distance) })
+	for _, next := range blocked {
+		unordered = append(unordered, next.entry)
+	}
+	return unordered
+}
+
+// blockedEntry is a submission that is not executable here, and whose nonce is distance above that of its sender.
+type blockedEntry struct {
+	entry    *Entry
+	distance uint64
+}
+
+func (p *Pool) splitUnordered(minAge time.Duration) (executable []*Entry, blocked []blockedEntry) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, head := p.config.Now(), p.head.Load()
@@ -113,33 +128,31 @@ func (p *Pool) ListUnordered(minAge time.Duration) (unordered []*Entry) {
 	isListed := make(map[*Entry]bool)
 	for next := range p.scheduleSubmissions(isDue, p.isOrdered).drain {
 		if isDue(next.Entry) {
-			unordered, isListed[next.Entry] = append(unordered, next.Entry), true
+			executable, isListed[next.Entry] = append(executable, next.Entry), true
 		}
 	}
-	executableCount := len(unordered)
 	for _, a := range p.table.accounts {
-		if !slices.ContainsFunc(a.entries, isDue) {
+		if !slices.ContainsFunc(a.submissions, isDue) {
 			continue
 		}
-		entries := a.entries
+		submissions := a.submissions
 		// For a while after the sender's last progress, other entry nodes may hold the missing nonces.
 		if now.Sub(a.advancedAt) >= 2*peerLifetime {
-			entries = entries[:a.findNonce(a.findBlockedNonce(head))]
+			submissions = submissions[:submissions.findNonce(a.findBlockedNonce(head))]
 		}
-		for _, e := range entries {
+		for _, e := range submissions {
 			if isDue(e) && !isListed[e] {
-				unordered = append(unordered, e)
+				blocked = append(blocked, blockedEntry{e, e.nonce - a.Nonce})
 			}
 		}
 	}
-	slices.SortStableFunc(unordered[executableCount:], func(a, b *Entry) int { return cmp.Compare(a.nonce-a.account.Nonce, b.nonce-b.account.Nonce) })
-	return unordered
+	return executable, blocked
 }
 
-// scheduleSubmissions covers the accounts with an entry for which isDue is true. Each starts after the entries for which isOrdered is.
+// scheduleSubmissions covers the accounts with a submission for which isDue is true. Each starts after the entries for which isOrdered is.
 func (p *Pool) scheduleSubmissions(isDue, isOrdered func(*Entry) bool) *Schedule {
 	return p.newSchedule(func(a *account) (uint64, time.Duration, bool) {
-		if !slices.ContainsFunc(a.entries, isDue) {
+		if !slices.ContainsFunc(a.submissions, isDue) {
 			return 0, 0, false
 		}
 		return a.skipNonces(isOrdered), 0, true

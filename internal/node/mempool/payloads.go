@@ -53,6 +53,9 @@ func (p *Pool) markOrdered(payload *protocol.SealedPayload) {
 	for _, raw := range payload.Transactions {
 		if e := p.table.findEncoding(raw); e != nil {
 			e.orderedHeight = max(e.orderedHeight, payload.Height)
+			rank := e.rank
+			rank.isOrdered = p.isOrdered(e)
+			e.setRank(rank)
 		}
 	}
 }
@@ -105,18 +108,30 @@ func (p *Pool) findUnorderedNonce(a *account) uint64 {
 // skipNonces returns the first nonce of a that has no entry for which isSkipped is true.
 func (a *account) skipNonces(isSkipped func(*Entry) bool) uint64 {
 	nonce := a.Nonce
-	for _, e := range a.entries {
-		if e.nonce > nonce {
-			break
+	for _, oldest := range a.entries {
+		for e := range oldest.iterateVariants {
+			if e.nonce == nonce && isSkipped(e) {
+				nonce++
+				break
+			}
 		}
-		if e.nonce == nonce && isSkipped(e) {
-			nonce++
+		if nonce <= oldest.nonce {
+			break
 		}
 	}
 	return nonce
 }
 
 func (t *payloadTracker) dropProposals() { t.proposals = nil }
+
+// getKnownHeight returns the highest height of a payload or block.
+func (t *payloadTracker) getKnownHeight() protocol.Height {
+	height := t.finalizedHeight
+	for _, payload := range t.proposals {
+		height = max(height, payload.Height)
+	}
+	return height
+}
 
 func (t *payloadTracker) setExecutedHeight(height protocol.Height) {
 	t.executedHeight, t.finalizedHeight = height, max(t.finalizedHeight, height)

@@ -8,6 +8,9 @@
 //   - Every Submission completes once, with nil only if it was executed.
 //   - Whether blocks are full is read from executed blocks, and never measured with a clock.
 //   - No state read or sender recovery happens under the mutex.
+//   - A request or message holds the mutex for a time that follows from its own size, and not from what the pool holds.
+//     Only a tick, a block or a proposal visits the whole pool, and each visits an entry a constant number of times.
+//   - Consensus waits for the mutex behind at most one client and one peer.
 package mempool
 
 import (
@@ -118,6 +121,11 @@ type Pool struct {
 	// backlogHeight is the lowest executed height at which there is no backlog.
 	backlogHeight atomic.Uint64
 
+	// Consensus and ticks use directLocks. clientLocks and peerLocks have separate gates, so neither input queues behind the other.
+	directLocks, clientLocks, peerLocks poolLocks
+	// sweptAt is used only by Tick.
+	sweptAt time.Time
+
 	mutex    sync.Mutex
 	capacity *protocol.Capacity
 	table    *table
@@ -130,7 +138,6 @@ type Pool struct {
 	restriction restriction
 	// unforwarded has the submissions since the last call of TakeAdmitted.
 	unforwarded []*Entry
-	sweptAt     time.Time
 }
 
 // New returns an empty pool.
@@ -140,6 +147,7 @@ func New(config Config, environment Environment) *Pool {
 		config: config, environment: environment, chainConfig: chainConfig, signer: types.LatestSigner(chainConfig),
 		table: newTable(), local: &quota{limit: maxLocalWeight, shared: new(int)}, estimator: newEstimator(),
 	}
+	p.directLocks, p.clientLocks, p.peerLocks = poolLocks{head: &p.headMutex, table: &p.mutex}, p.newGatedLocks(), p.newGatedLocks()
 	p.EnterEpoch(config.Network)
 	return p
 }
@@ -148,7 +156,7 @@ func New(config Config, environment Environment) *Pool {
 func (p *Pool) EnterEpoch(network *protocol.Network) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, e := range slices.Collect(p.table.iterateEntries()) {
+	for _, e := range slices.Backward(slices.Collect(p.table.iterateEntries())) {
 		if e.submission == nil {
 			p.table.removeEntry(e, nil)
 		}
@@ -173,10 +181,8 @@ func (p *Pool) GetPendingNonce(address common.Address) (uint64, error) {
 
 // GetPendingNonceFrom is GetPendingNonce for a caller that knows the nonces below minNonce to be used.
 func (p *Pool) GetPendingNonceFrom(address common.Address, minNonce uint64) (nonce uint64, err error) {
-	err = p.accessSenders([]common.Address{address}, func(senders map[common.Address]SenderState) error {
-		for nonce = max(senders[address].Nonce, minNonce); len(p.table.listVariants(address, nonce)) > 0; {
-			nonce++
-		}
+	err = p.accessSenders(p.clientLocks, []common.Address{address}, func(senders map[common.Address]SenderState) error {
+		nonce = p.table.accountByAddress[address].findMissingNonce(max(senders[address].Nonce, minNonce))
 		return nil
 	})
 	return nonce, err
@@ -184,8 +190,8 @@ func (p *Pool) GetPendingNonceFrom(address common.Address, minNonce uint64) (non
 
 // GetPendingTransaction returns the unexecuted transaction with hash, or nil if the pool lacks it.
 func (p *Pool) GetPendingTransaction(hash common.Hash) *execution.Transaction {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.clientLocks.table.Lock()
+	defer p.clientLocks.table.Unlock()
 	if e := p.table.entryByHash[hash]; e != nil {
 		return e.Transaction
 	}
@@ -202,7 +208,8 @@ type Status struct {
 
 // GetStatus returns the current counts.
 func (p *Pool) GetStatus() Status {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return Status{SubmissionCount: p.local.count, PeerTransactionCount: len(p.table.entryByHash) - p.local.count, IsRefusing: len(p.congestion.isHeavy) > 0}
+	p.clientLocks.table.Lock()
+	defer p.clientLocks.table.Unlock()
+	localCount := len(p.local.entries)
+	return Status{SubmissionCount: localCount, PeerTransactionCount: len(p.table.entryByHash) - localCount, IsRefusing: len(p.congestion.isHeavy) > 0}
 }

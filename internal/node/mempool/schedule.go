@@ -85,10 +85,14 @@ func (p *Pool) newSchedule(getStart func(*account) (nonce uint64, orderedCost ti
 	head := p.head.Load()
 	for _, a := range p.table.accounts {
 		nonce, orderedCost, isEligible := getStart(a)
-		if !isEligible || nonce > a.entries[len(a.entries)-1].nonce {
+		if !isEligible || a.findVariant(nonce) == nil {
 			continue
 		}
-		next := &Candidate{chain: a.startChain(nonce, head), usage: p.estimator.getUsage(a.address) + orderedCost}
+		chain := a.startChain(nonce, head)
+		if chain.entry == nil {
+			continue
+		}
+		next := &Candidate{chain: chain, usage: p.estimator.getUsage(a.address) + orderedCost}
 		if s.loadEntry(next) {
 			s.heaps[protocol.TipList].Push(next)
 			s.heaps[protocol.TurnList].Push(next)

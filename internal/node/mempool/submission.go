@@ -24,7 +24,7 @@ type Submission struct {
 	location *execution.TransactionLocation
 
 	admittedAt, forwardedAt time.Time
-	// admissionCount counts the calls of Submit that found or placed the transaction in the pool.
+	// admissionCount counts the calls of Admit that found or placed the transaction in the pool.
 	admissionCount atomic.Int64
 }
 
@@ -46,7 +46,7 @@ func (s *Submission) Done() <-chan struct{} { return s.done }
 // ErrOverloaded, because a forwarded copy may still execute.
 func (s *Submission) Err() error { return s.err }
 
-// Location may be called once Done is closed. It is nil unless the pool saw the transaction executed.
+// Location may be called once Done is closed. It is nil unless the transaction is executed.
 func (s *Submission) Location() *execution.TransactionLocation { return s.location }
 
 // Times may be called once Done is closed. It returns when the pool admitted the transaction and
@@ -58,63 +58,83 @@ func (s *Submission) complete(err error) {
 	close(s.done)
 }
 
-// Submit validates and retains the signed transaction raw, which is forwarded until it leaves
-// the pool. It also succeeds for a transaction that is already pooled or executed. A refusal wraps
-// ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
+// Submit is Admit that also succeeds for an executed transaction. It may read a whole block for that, on the caller's goroutine.
 func (p *Pool) Submit(client Client, raw []byte) (*Submission, error) {
-	if len(raw) > maxTransactionBytes {
-		return nil, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
+	submission, _, err := p.Admit(client, raw)
+	if err != nil {
+		return ResolveRefusal(raw, err, p.environment.Chain.GetTransactionLocation)
 	}
-	submission, err := p.admitSubmission(client, raw)
-	if err == nil {
-		submission.admissionCount.Add(1)
+	return submission, nil
+}
+
+// ResolveRefusal takes an error of Admit. It returns a completed submission if raw is executed, and otherwise an error.
+// It calls findTransaction, which is like Chain.GetTransactionLocation, only if refusal leaves that open.
+func ResolveRefusal(raw []byte, refusal error, findTransaction func(common.Hash) (execution.TransactionLocation, bool, error)) (*Submission, error) {
+	isRetryable := errors.Is(refusal, ErrOverloaded)
+	if !errors.Is(refusal, core.ErrNonceTooLow) && !isRetryable {
+		return nil, refusal
 	}
-	isRetryable := errors.Is(err, ErrOverloaded)
-	if !errors.Is(err, core.ErrNonceTooLow) && !isRetryable {
-		return submission, err
-	}
-	submission = newSubmission(keccak.ComputeHash(raw))
-	switch _, isExecuted, lookupErr := p.environment.Chain.GetTransactionLocation(submission.hash); {
-	case errors.Is(lookupErr, gaps.ErrMissing) && isRetryable:
+	submission := newSubmission(keccak.ComputeHash(raw))
+	location, isExecuted, err := findTransaction(submission.hash)
+	switch {
+	case errors.Is(err, gaps.ErrMissing) && isRetryable:
+		return nil, refusal
+	case err != nil:
 		return nil, err
-	case lookupErr != nil:
-		return nil, lookupErr
 	case !isExecuted:
-		return nil, err
+		return nil, refusal
 	}
+	submission.location = &location
 	submission.complete(nil)
 	return submission, nil
 }
 
-func (p *Pool) admitSubmission(client Client, raw []byte) (submission *Submission, err error) {
-	if _, err := p.syncHead(); err != nil {
-		return nil, err
+// Admit validates and retains the signed transaction raw, which is forwarded until it leaves the pool. It also succeeds for a
+// transaction that is already pooled. A refusal wraps ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
+//
+// isUnpaid means that no fee will pay for a sender recovery: the pool has refused raw after that, or dropped another transaction for it.
+func (p *Pool) Admit(client Client, raw []byte) (submission *Submission, isUnpaid bool, err error) {
+	if len(raw) > maxTransactionBytes {
+		return nil, false, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
+	}
+	if _, err := p.syncHead(p.clientLocks); err != nil {
+		return nil, false, err
 	}
 	submission, tip, err := p.checkUnrecovered(client, raw)
-	if submission != nil || err != nil {
-		return submission, err
+	if submission == nil && err == nil {
+		submission, isUnpaid, err = p.admitUnrecovered(client, raw, tip)
 	}
+	if err == nil {
+		submission.admissionCount.Add(1)
+	}
+	return submission, isUnpaid, err
+}
+
+func (p *Pool) admitUnrecovered(client Client, raw []byte, tip int64) (submission *Submission, isUnpaid bool, err error) {
 	transaction, err := p.environment.DecodeSubmitted(client, raw, tip)
 	if err != nil {
-		return nil, err
+		return nil, !errors.Is(err, ErrOverloaded), err
 	}
-	candidate, err := p.NewEntry(transaction)
+	candidate, err := p.newEntry(p.clientLocks, transaction)
 	if err != nil {
-		return nil, err
+		return nil, true, err
 	}
-	err = p.accessSenders([]common.Address{candidate.Sender}, func(senders map[common.Address]SenderState) (err error) {
+	isUnpaid = true
+	err = p.accessSenders(p.clientLocks, []common.Address{candidate.Sender}, func(senders map[common.Address]SenderState) (err error) {
+		previousCount := len(p.local.entries)
 		submission, err = p.admitLocal(client, candidate, senders[candidate.Sender])
+		isUnpaid = len(p.local.entries) <= previousCount
 		return err
 	})
-	return submission, err
+	return submission, isUnpaid, err
 }
 
 // checkUnrecovered applies the checks that need no sender, and returns the effective tip. For a retry of a waiting
 // submission it returns that submission, so a retry costs no validation and is never refused.
 func (p *Pool) checkUnrecovered(client Client, raw []byte) (repeated *Submission, tip int64, err error) {
 	offered, nonce := peekOffer(raw)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.clientLocks.table.Lock()
+	defer p.clientLocks.table.Unlock()
 	pooled := p.table.findEncoding(raw)
 	tip = offered.getTip(p.head.Load().nextBaseFee)
 	switch {

@@ -1,12 +1,10 @@
 package mempool
 
 import (
-	"cmp"
 	"fmt"
 	"hash/maphash"
 	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -27,8 +25,14 @@ type Entry struct {
 	sequence uint64
 
 	// account and quota are nil unless the entry is in the table.
-	account   *account
-	quota     *quota
+	account *account
+	quota   *quota
+	// rank orders the entries of quota, in whose heap this one has heapIndex.
+	rank      evictionRank
+	heapIndex int
+	// The entries with one sender and nonce form a circular list, in order of arrival.
+	previousVariant, nextVariant *Entry
+
 	expiresAt time.Time
 	// lateUntil is peerLifetime after a witness last relayed the entry.
 	lateUntil time.Time
@@ -45,39 +49,6 @@ type Entry struct {
 	age time.Duration
 }
 
-// account exists while its sender has an entry.
-type account struct {
-	address common.Address
-	// Nonce follows executed transactions. It can lag after an EIP-7702 authorization until the next state read.
-	// Until then, Balance counts the highest cost of each executed transaction, and no income.
-	SenderState
-	// readHeight is that of the last state read.
-	readHeight protocol.Height
-	// entries is sorted by nonce and sequence. Peers can add several variants for one nonce: if the leader kept
-	// only one, a sender could show the witnesses another with a higher tip.
-	entries []*Entry
-	// advancedAt is the time of the first entry, or of the last executed transaction.
-	advancedAt time.Time
-	// index is the account's index in table.accounts.
-	index int
-	// isRelayed means that the account is in table.relayed.
-	isRelayed bool
-}
-
-// findNonce returns the index of the first entry with at least nonce.
-func (a *account) findNonce(nonce uint64) int {
-	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].nonce >= nonce })
-}
-
-// findHigherNonce returns the index of the first entry above nonce, which may be math.MaxUint64.
-func (a *account) findHigherNonce(nonce uint64) int {
-	return sort.Search(len(a.entries), func(index int) bool { return a.entries[index].nonce > nonce })
-}
-
-func (a *account) hasSubmission() bool {
-	return slices.ContainsFunc(a.entries, func(e *Entry) bool { return e.submission != nil })
-}
-
 // table indexes the entries.
 type table struct {
 	entryByHash map[common.Hash]*Entry
@@ -92,11 +63,11 @@ type table struct {
 	// Slower peers still send these, and copies of them may await validation.
 	wasExecuted [2]map[uint64]bool
 	rotatedAt   time.Time
-	// stale has the accounts whose state the next tick reads again.
+	// stale has the accounts whose state the next ticks read again.
 	stale []*account
 	// authorizationHeight is that of the last block with an EIP-7702 authorization.
 	authorizationHeight protocol.Height
-	// relayed has each account with a late entry, and until the next block those that no longer have one.
+	// relayed has the accounts of Pool.watchRelayedSender.
 	relayed []*account
 }
 
@@ -122,19 +93,11 @@ func (t *table) isRecentlyExecuted(raw []byte) bool {
 
 func (t *table) markExecuted(raw []byte) { t.wasExecuted[0][maphash.Bytes(t.seed, raw)] = true }
 
-// listVariants returns the entries of sender with nonce. A change of the table invalidates the result.
-func (t *table) listVariants(sender common.Address, nonce uint64) []*Entry {
-	if a := t.accountByAddress[sender]; a != nil {
-		return a.entries[a.findNonce(nonce):a.findHigherNonce(nonce)]
-	}
-	return nil
-}
-
 // iterateEntries requires that the table does not change meanwhile.
 func (t *table) iterateEntries() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		for _, a := range t.accounts {
-			for _, e := range a.entries {
+			for e := range a.iterateEntries() {
 				if !yield(e) {
 					return
 				}
@@ -143,6 +106,7 @@ func (t *table) iterateEntries() iter.Seq[*Entry] {
 	}
 }
 
+// addEntry requires that e has its rank, and the sequence after lastSequence.
 func (t *table) addEntry(e *Entry, sender SenderState, charged *quota, now time.Time) {
 	a := t.accountByAddress[e.Sender]
 	if a == nil {
@@ -150,10 +114,9 @@ func (t *table) addEntry(e *Entry, sender SenderState, charged *quota, now time.
 		t.accountByAddress[e.Sender] = a
 		t.accounts = append(t.accounts, a)
 	}
-	t.lastSequence++
-	e.account, e.sequence = a, t.lastSequence
+	t.lastSequence = e.sequence
 	e.setQuota(charged)
-	a.entries = slices.Insert(a.entries, a.findHigherNonce(e.nonce), e)
+	a.addEntry(e)
 	t.entryByHash[e.Hash()] = e
 	t.entryByFingerprint[maphash.Bytes(t.seed, e.Raw)] = e
 }
@@ -161,14 +124,7 @@ func (t *table) addEntry(e *Entry, sender SenderState, charged *quota, now time.
 // removeEntry completes the submission of e, if it has one, with outcome.
 func (t *table) removeEntry(e *Entry, outcome error) {
 	a := e.account
-	index, _ := slices.BinarySearchFunc(a.entries, e, func(a, b *Entry) int {
-		return cmp.Or(cmp.Compare(a.nonce, b.nonce), cmp.Compare(a.sequence, b.sequence))
-	})
-	if index == 0 {
-		a.entries[0], a.entries = nil, a.entries[1:]
-	} else {
-		a.entries = slices.Delete(a.entries, index, index+1)
-	}
+	a.removeEntry(e)
 	if len(a.entries) == 0 {
 		lastIndex := len(t.accounts) - 1
 		last := t.accounts[lastIndex]
@@ -178,7 +134,6 @@ func (t *table) removeEntry(e *Entry, outcome error) {
 	}
 	delete(t.entryByHash, e.Hash())
 	delete(t.entryByFingerprint, maphash.Bytes(t.seed, e.Raw))
-	e.account = nil
 	e.setQuota(nil)
 	if e.submission != nil {
 		e.submission.complete(outcome)
@@ -189,6 +144,10 @@ func (t *table) removeEntry(e *Entry, outcome error) {
 func (t *table) advanceNonce(a *account, nonce uint64) {
 	a.Nonce = max(a.Nonce, nonce)
 	for len(a.entries) > 0 && a.entries[0].nonce < nonce {
-		t.removeEntry(a.entries[0], fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, a.entries[0].nonce))
+		var outcome error
+		if used := a.entries[0]; used.submission != nil {
+			outcome = fmt.Errorf("%w: another transaction used nonce %d", core.ErrNonceTooLow, used.nonce)
+		}
+		t.removeEntry(a.entries[0], outcome)
 	}
 }

@@ -22,7 +22,7 @@ type View struct {
 
 // Inspect applies the executed blocks, and then runs call under the mutex. An error is a failure to read the chain.
 func (p *Pool) Inspect(call func(*View)) error {
-	if _, err := p.syncHead(); err != nil {
+	if _, err := p.syncHead(p.directLocks); err != nil {
 		return err
 	}
 	p.mutex.Lock()
@@ -63,9 +63,7 @@ func (v *View) EstimateUnknown(raw []byte) protocol.Entry {
 }
 
 // IsLate reports whether a witness holds the leader responsible for e, or for a later nonce of its sender.
-func (v *View) IsLate(e *Entry) bool {
-	return slices.ContainsFunc(e.account.entries[e.account.findNonce(e.nonce):], func(later *Entry) bool { return v.now.Before(later.lateUntil) })
-}
+func (v *View) IsLate(e *Entry) bool { return e.account.isLateFrom(e.nonce, v.now) }
 
 // SenderForecast is the expected effect of unexecuted payloads on one sender.
 type SenderForecast struct {

@@ -70,6 +70,9 @@ const statusCost = 100 * time.Microsecond
 // unpaidSendCost is an estimate of the CPU time of a refused or repeated send: a sender recovery, state reads and a small reply.
 const unpaidSendCost = 200 * time.Microsecond
 
+// earlyRefusalCost is an estimate of the CPU time of a send that is refused before its sender recovery, which is mostly a lookup in the transaction index.
+const earlyRefusalCost = 35 * time.Microsecond
+
 // repeatedReplyCost is an estimate of the CPU time of a repeated synchronous send after its wait.
 const repeatedReplyCost = 50 * time.Microsecond
 

@@ -42,12 +42,8 @@ type acceptedSend struct {
 // submitTransaction refuses raw only on a state that has every block that was final at the arrival of the request.
 // A lease alone allows the state to be seconds older.
 func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time.Duration) (*acceptedSend, error) {
-	accepted, err := s.submitOnce(ctx, raw)
+	accepted, err := s.submitOnce(ctx, raw, false)
 	isStateDependent := slices.ContainsFunc(stateDependentRefusals, func(target error) bool { return errors.Is(err, target) })
-	// No fee pays for the validation of a refused or repeated transaction.
-	if isStateDependent || err == nil && accepted.IsRepeated() || err != nil && !errors.Is(err, mempool.ErrOverloaded) {
-		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost) // A failure cancels ctx, and the reply must still report an acceptance.
-	}
 	if !isStateDependent {
 		return accepted, err
 	}
@@ -58,13 +54,28 @@ func (s *Server) submitTransaction(ctx context.Context, raw []byte, timeout time
 	if err := jsonrpc.ChargeTime(ctx, unpaidSendCost); err != nil {
 		return nil, newError(pinapi.CodeOverloaded, "%v", err)
 	}
-	return s.submitOnce(ctx, raw)
+	return s.submitOnce(ctx, raw, true)
 }
 
-func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, error) {
+// submitOnce charges the client for a validation that no fee pays for, unless isPrepaid. Only the validation shows that. So the
+// mempool's queue bounds it and gives clients equal shares of it, and the charge delays the reply and the client's next requests.
+func (s *Server) submitOnce(ctx context.Context, raw []byte, isPrepaid bool) (*acceptedSend, error) {
 	priorHeight := s.config.Chain.Head().Load().Height()
 	address, connection := jsonrpc.GetClient(ctx).GetKeys()
-	submission, err := s.config.Pool.Submit(mempool.Client{Address: address, Connection: connection, Canceled: ctx.Done()}, raw)
+	submission, isUnpaid, err := s.config.Pool.Admit(mempool.Client{Address: address, Connection: connection, Canceled: ctx.Done()}, raw)
+	// A failed charge cancels ctx, and the reply must still report an acceptance.
+	switch {
+	case isPrepaid:
+	case isUnpaid || err == nil && submission.IsRepeated():
+		_ = jsonrpc.ChargeTime(ctx, unpaidSendCost)
+	case err != nil:
+		_ = jsonrpc.ChargeTime(ctx, earlyRefusalCost)
+	}
+	if err != nil {
+		submission, err = mempool.ResolveRefusal(raw, err, func(hash common.Hash) (execution.TransactionLocation, bool, error) {
+			return s.locateTransaction(ctx, hash)
+		})
+	}
 	switch {
 	case errors.Is(err, execution.ErrStatePruned):
 		return nil, errkind.Unavailablef("%w", err)
@@ -72,6 +83,24 @@ func (s *Server) submitOnce(ctx context.Context, raw []byte) (*acceptedSend, err
 		return nil, refusal{err}
 	}
 	return &acceptedSend{submission, raw, priorHeight}, nil
+}
+
+// locateTransaction is Chain.GetTransactionLocation for a caller without a worker. The index holds only a prefix of each hash, so
+// confirming a match can decompress a whole block. That runs on a worker, which bounds it and charges the client for it.
+func (s *Server) locateTransaction(ctx context.Context, hash common.Hash) (location execution.TransactionLocation, isFound bool, err error) {
+	location, isFound, err = s.config.Chain.GetCachedTransactionLocation(hash)
+	if !errors.Is(err, execution.ErrBlockNotCached) {
+		return location, isFound, err
+	}
+	var lookupErr error
+	err = s.workers.RunTask(ctx, jsonrpc.GetClient(ctx), func(context.Context) error {
+		location, isFound, lookupErr = s.config.Chain.GetTransactionLocation(hash)
+		return nil
+	})
+	if err != nil { // A refusal would let the client conclude that the transaction is not executed.
+		return location, false, errkind.Unavailablef("this node cannot check now whether transaction %s is executed: %s", hash, err.Error())
+	}
+	return location, isFound, lookupErr
 }
 
 func (s *Server) waitForCurrentState(ctx context.Context, timeout time.Duration) error {
@@ -96,7 +125,7 @@ func (s *Server) resolveDrop(ctx context.Context, dropped *acceptedSend) (locati
 		}
 		isNonceUsed = true
 	}
-	location, found, err := s.config.Chain.GetTransactionLocation(dropped.Hash())
+	location, found, err := s.locateTransaction(ctx, dropped.Hash())
 	switch {
 	case found || err != nil && !errors.Is(err, gaps.ErrMissing):
 		return location, err

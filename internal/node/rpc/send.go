@@ -146,14 +146,7 @@ func (s *Server) waitForExecution(ctx context.Context, accepted *acceptedSend) (
 	if location := accepted.Location(); location != nil {
 		return *location, nil
 	}
-	if accepted.Err() != nil {
-		return s.resolveDrop(ctx, accepted)
-	}
-	location, found, err := s.config.Chain.GetTransactionLocation(accepted.Hash())
-	if err != nil || found {
-		return location, err
-	}
-	return location, fmt.Errorf("executed transaction %s is not in the transaction index", accepted.Hash())
+	return s.resolveDrop(ctx, accepted)
 }
 
 func (s *Server) waitForReceipt(ctx context.Context, location execution.TransactionLocation) (any, error) {

@@ -82,7 +82,7 @@ func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) 
 	case err != nil:
 		return err
 	case isFromFollower && kind == mempool.KindForwarded:
-		return p.submitBatch(items)
+		return p.submitBatch(from, items)
 	case isFromFollower:
 		return errkind.Invalidf("a follower sent a message of kind %d", kind)
 	case kind == mempool.KindForwarded || kind == mempool.KindRelayed:
@@ -99,9 +99,10 @@ func (p *LeaderPool) ReceiveMessage(from quorum.ValidatorIndex, message []byte) 
 }
 
 // submitBatch makes this validator the entry node of a follower's transactions, under the rules for clients.
-func (p *LeaderPool) submitBatch(items [][]byte) (firstErr error) {
+// The follower gets no reply, so a refused transaction is not looked up in the chain.
+func (p *LeaderPool) submitBatch(from quorum.ValidatorIndex, items [][]byte) (firstErr error) {
 	for _, raw := range items {
-		_, err := p.Submit(mempool.Client{}, raw)
+		_, _, err := p.Admit(mempool.Client{Connection: from}, raw)
 		firstErr = cmp.Or(firstErr, err)
 	}
 	return firstErr

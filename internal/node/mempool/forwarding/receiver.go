@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
@@ -74,8 +75,9 @@ type Receiver struct {
 	waiting [len(queueClasses)][]*peerQueue
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
-	// Unless queuedWeight is 0, it has been positive since queuedSince.
-	nextMergeAt, queuedSince time.Time
+	nextMergeAt                   time.Time
+	// queuedSince is the time since which queuedWeight has been positive, or nil. Consensus reads it without the mutex.
+	queuedSince atomic.Pointer[time.Time]
 }
 
 // NewReceiver returns a receiver that fills pool.
@@ -90,21 +92,19 @@ func (r *Receiver) EnterEpoch(network *protocol.Network) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), [len(queueClasses)][]*peerQueue{}, 0
+	r.queuedSince.Store(nil)
 }
 
 // ReceiveBatch queues the result of mempool.SplitMessage for a validator's message of mempool.KindForwarded or
 // mempool.KindRelayed. It does not block. An invalid transaction is reported later, to Environment.ReportInvalid.
 func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.MessageKind, encodings [][]byte, hints []byte) {
-	missing := r.pool.RenewPooled(encodings, kind == mempool.KindRelayed)
+	missing := r.pool.RenewPooled(encodings, func(int) mempool.Source { return newSource(from, kind) })
 	if len(missing) == 0 {
 		return
 	}
 	outbids := r.pool.NewOutbidTest()
 	r.mutex.Lock()
 	wasIdle := r.queuedWeight == 0
-	if wasIdle {
-		r.queuedSince = r.config.Now()
-	}
 	for _, index := range missing {
 		class := slices.Index(queueClasses[:], queueClass{kind, outbids(encodings[index])})
 		queue, fingerprint := &r.peers[from].queues[class], maphash.Bytes(r.seed, encodings[index])
@@ -131,16 +131,19 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 }
 
 func (r *Receiver) addWeight(queue *peerQueue, weight int) {
+	if r.queuedWeight == 0 {
+		r.queuedSince.Store(new(r.config.Now()))
+	}
 	queue.weight += weight
-	r.queuedWeight += weight
+	if r.queuedWeight += weight; r.queuedWeight == 0 {
+		r.queuedSince.Store(nil)
+	}
 }
 
 // IsBacklogged reports whether transactions have awaited validation throughout the last block interval.
 func (r *Receiver) IsBacklogged() bool {
-	interval := r.pool.GetCapacity().BlockInterval
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.queuedWeight > 0 && r.config.Now().Sub(r.queuedSince) >= interval
+	since := r.queuedSince.Load()
+	return since != nil && r.config.Now().Sub(*since) >= r.pool.GetCapacity().BlockInterval
 }
 
 // Tick starts the validations that are due. It returns the latest time for its next call, or the zero time if it needs none.
@@ -216,20 +219,21 @@ func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
 	return unique, repeated
 }
 
-// renewItems returns those of items that need validation. It locks the pool once for each kind: on saturated cores,
+// renewItems returns those of items that need validation. It locks the pool only once: on saturated cores,
 // each wait for that mutex costs a pass through the scheduler's queue.
 func (r *Receiver) renewItems(items []item) (missing []item) {
-	for _, kind := range []mempool.MessageKind{mempool.KindForwarded, mempool.KindRelayed} {
-		ofKind := slices.DeleteFunc(slices.Clone(items), func(next item) bool { return next.kind != kind })
-		encodings := make([][]byte, len(ofKind))
-		for index, next := range ofKind {
-			encodings[index] = next.raw
-		}
-		for _, index := range r.pool.RenewPooled(encodings, kind == mempool.KindRelayed) {
-			missing = append(missing, ofKind[index])
-		}
+	encodings := make([][]byte, len(items))
+	for index, next := range items {
+		encodings[index] = next.raw
+	}
+	for _, index := range r.pool.RenewPooled(encodings, func(index int) mempool.Source { return newSource(items[index].from, items[index].kind) }) {
+		missing = append(missing, items[index])
 	}
 	return missing
+}
+
+func newSource(from quorum.ValidatorIndex, kind mempool.MessageKind) mempool.Source {
+	return mempool.Source{From: from, IsRelayed: kind == mempool.KindRelayed}
 }
 
 func (r *Receiver) validateBatch() {
@@ -256,7 +260,7 @@ func (r *Receiver) validateBatch() {
 			r.rejectPeer(next, errWrongHint)
 		}
 		if entry, err := r.pool.NewEntry(transaction); err == nil {
-			valid = append(valid, mempool.Received{Entry: entry, From: next.from, IsRelayed: next.kind == mempool.KindRelayed})
+			valid = append(valid, mempool.Received{Entry: entry, Source: newSource(next.from, next.kind)})
 		}
 	}
 	if err := r.pool.AdmitReceived(valid); err != nil {
