@@ -35,7 +35,7 @@ type payment struct {
 type recentBlock struct {
 	duration         time.Duration
 	transactionCount int
-	// localCost is the work of this node's submissions, if isFull.
+	// localCost is the forwarding cost of this node's submissions, if isFull.
 	localCost time.Duration
 	// payments is nil unless isFull.
 	isFull   bool
@@ -128,7 +128,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 		return 0
 	}
 	tip, cost := chain.tip, p.estimateCost(chain.entry)
-	waitingCost := p.estimateWaitingCost(&chain, cost)
+	waitingCost, round := estimateWaitingCost(&chain, cost), computeRound(&chain, p.estimator.getUsage(a.address)+cost, cost)
 	var oldestAge time.Duration
 	for outbiddingTip := c.findTip(3); chain.entry != nil && !chain.isRestricted; chain.advance() {
 		if e := chain.entry; e.submission != nil {
@@ -145,7 +145,6 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 	}
 	c.oldestAge = max(c.oldestAge, oldestAge)
 	if oldestAge >= maxQueueAge {
-		round := getRound(p.estimator.getUsage(a.address) + cost + waitingCost)
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}
 	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxQueueAge/2 {

@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -105,14 +104,6 @@ func (p *Pool) estimateEntry(e *Entry) protocol.Entry {
 
 func (p *Pool) estimateCost(e *Entry) time.Duration {
 	return p.capacity.ComputeCost(p.estimateEntry(e).Work.Work)
-}
-
-// EstimateCost returns the share of the budget that transaction will probably use. It need not be pooled.
-func (p *Pool) EstimateCost(transaction *execution.Transaction) time.Duration {
-	offered := newOffer(transaction.Transaction)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.capacity.ComputeCost(p.estimator.estimateUse(transaction.Sender, &offered).Work.Work)
 }
 
 // addTransaction takes an executed transaction. usage is its cost if its block is full, and otherwise 0.

@@ -116,7 +116,7 @@ func (p *Pool) recordUsage(block *execution.Block) {
 			cost = p.capacity.ComputeCost(work.Work)
 			recent.payments = append(recent.payments, payment{offered.getTip(baseFee), cost})
 			if e := p.table.entryByHash[block.Receipts[index].TxHash]; e != nil && e.submission != nil {
-				recent.localCost += cost
+				recent.localCost += computeForwardingCost(e.Raw, cost)
 			}
 		}
 		recent.transactionCount++

@@ -6,7 +6,30 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// maxWeightCost is the most that one unit of weight uses of a limit on forwarding.
+const maxWeightCost = time.Millisecond
+
+// computeForwardingCost returns what raw, whose execution takes executionCost, uses of the limits that protect the leader's link and
+// validation. Those limits are shares of the chain's time. Code that runs for long is no harder to receive, so the size bounds the
+// result. Otherwise one costly transaction would use an entry node's whole share, and hold back all its others.
+func computeForwardingCost(raw []byte, executionCost time.Duration) time.Duration {
+	return min(executionCost, time.Duration(ComputeWeight(raw))*maxWeightCost)
+}
+
+func (c *Candidate) computeForwardingCost(capacity *protocol.Capacity) time.Duration {
+	return computeForwardingCost(c.Raw, capacity.ComputeCost(c.Estimate.Work.Work))
+}
+
+// EstimateForwardingCost returns what transaction uses of the limits on forwarding and relaying. It need not be pooled.
+func (p *Pool) EstimateForwardingCost(transaction *execution.Transaction) time.Duration {
+	offered := newOffer(transaction.Transaction)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return computeForwardingCost(transaction.Raw, p.capacity.ComputeCost(p.estimator.estimateUse(transaction.Sender, &offered).Work.Work))
+}
 
 // TakeAdmitted returns the submissions since its last call. The first one after it causes an Environment.RequestTick.
 func (p *Pool) TakeAdmitted() []*Entry {
@@ -36,7 +59,7 @@ func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry, isLimited b
 		if remainingCost <= 0 {
 			break
 		}
-		remainingCost -= p.capacity.ComputeCost(next.Estimate.Work.Work)
+		remainingCost -= next.computeForwardingCost(p.capacity)
 		if isQueued[next.Entry] {
 			needed = append(needed, next.Entry)
 			delete(isQueued, next.Entry)
@@ -60,7 +83,7 @@ func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry, isLimited b
 	return needed, held, true
 }
 
-// computeForwardingLimit returns the work of this node's unordered submissions that the leader should hold. It follows
+// computeForwardingLimit returns the forwarding cost of this node's unordered submissions that the leader should hold. It follows
 // this node's traffic: it is what recent full blocks took, and an equal share of two windows.
 func (p *Pool) computeForwardingLimit() (limit time.Duration, isLimited bool) {
 	c := &p.congestion
@@ -169,7 +192,7 @@ type Waiting struct {
 
 // ListWaiting returns the executable submissions that no payload holds, or that a block has held without executing them.
 // It covers the senders with such a submission of at least minAge, in the order in which a leader would take them,
-// until their estimated cost reaches maxCost.
+// until their forwarding cost reaches maxCost.
 func (p *Pool) ListWaiting(minAge, maxCost time.Duration) (waiting []Waiting) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -187,7 +210,7 @@ func (p *Pool) ListWaiting(minAge, maxCost time.Duration) (waiting []Waiting) {
 		if isSenderDue[next.account] || isDue(next.Entry) {
 			isSenderDue[next.account] = true
 			waiting = append(waiting, Waiting{Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt})
-			if maxCost -= p.capacity.ComputeCost(next.Estimate.Work.Work); maxCost <= 0 {
+			if maxCost -= next.computeForwardingCost(p.capacity); maxCost <= 0 {
 				break
 			}
 		}

@@ -23,7 +23,7 @@ type Candidate struct {
 	chain nonceChain
 	// usage is the cost of the sender's recent, ordered and scheduled transactions, including the entry.
 	usage time.Duration
-	// round also counts the sender's waiting entries, so a sender that asks for more than it gets follows one that does not.
+	// round is that of usage, plus at most one for the sender's waiting entries.
 	round int
 	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
@@ -31,10 +31,16 @@ type Candidate struct {
 
 func getRound(demand time.Duration) int { return int(demand / turnCost) }
 
+// computeRound returns the round of the current entry of chain, whose cost is entryCost and is part of usage. The following entries
+// add to it, so that a sender which asks for more than it gets follows one that does not. They add at most one turn: with more,
+// any sender without a backlog could take that much work before a busy one gets its first turn.
+func computeRound(chain *nonceChain, usage, entryCost time.Duration) int {
+	return getRound(usage + min(estimateWaitingCost(chain, entryCost), turnCost))
+}
+
 // estimateWaitingCost covers the entries that follow the current one of chain, whose cost is entryCost.
-// The limit lets all senders with long queues take equal turns.
-func (p *Pool) estimateWaitingCost(chain *nonceChain, entryCost time.Duration) time.Duration {
-	return min(time.Duration(len(chain.following))*entryCost, 2*p.capacity.BlockInterval)
+func estimateWaitingCost(chain *nonceChain, entryCost time.Duration) time.Duration {
+	return time.Duration(len(chain.following)) * entryCost
 }
 
 // candidateHeap orders the tip list by tip, and the turn list by round. Ties go in order of arrival.
@@ -111,7 +117,7 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 	c.Entry, c.Tip, c.Estimate = c.chain.entry, c.chain.tip, s.pool.estimateEntry(c.chain.entry)
 	cost := s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
 	c.usage += cost
-	c.round = getRound(c.usage + s.pool.estimateWaitingCost(&c.chain, cost))
+	c.round = computeRound(&c.chain, c.usage, cost)
 	return true
 }
 

@@ -70,7 +70,7 @@ func (s *Sender) takeResends(now time.Time) []*mempool.Entry {
 	needed, held, _ := s.pool.SplitBacklog(s.resends)
 	count, capacity := 0, s.pool.GetCapacity()
 	for remainingCost := 2 * capacity.Window / time.Duration(s.shareCount); count < len(needed) && remainingCost > 0; count++ {
-		remainingCost -= s.pool.EstimateCost(needed[count].Transaction)
+		remainingCost -= s.pool.EstimateForwardingCost(needed[count].Transaction)
 	}
 	s.resends = slices.Concat(needed[count:], held)
 	if count < len(needed) {

@@ -42,7 +42,7 @@ type Pool interface {
 	CheckTransaction(*execution.Transaction) error
 	IsRestricted(protocol.Height) bool
 	GetLoad() float64
-	EstimateCost(*execution.Transaction) time.Duration
+	EstimateForwardingCost(*execution.Transaction) time.Duration
 }
 
 // Monitor is one validator's part as an entry node of late transactions and as a witness. It is safe for concurrent use.

@@ -109,7 +109,7 @@ func (m *Monitor) selectRelayBatch(queues [][]*witnessedTransaction, now time.Ti
 		if batch, queues = append(batch, next[0]), queues[1:]; len(next) > 1 {
 			queues = append(queues, next[1:])
 		}
-		accrualTime := m.pool.EstimateCost(next[0].Transaction) * time.Duration(min(len(m.origins), maxRelayShares)) / (minWitnessCount + 1)
+		accrualTime := m.pool.EstimateForwardingCost(next[0].Transaction) * time.Duration(min(len(m.origins), maxRelayShares)) / (minWitnessCount + 1)
 		// Costly transactions take no longer to validate, and must not end a batch after few entry nodes.
 		m.relayShareUsedUntil = m.relayShareUsedUntil.Add(min(accrualTime, batchInterval/witnessCount))
 	}
