@@ -89,6 +89,7 @@ func (p *Pool) admitLocal(client Client, candidate *Entry, sender SenderState) (
 		e.submission = newSubmission(e.Hash())
 		e.submission.admittedAt = now
 		e.account.addSubmission(e)
+		p.congestion.drain.addAdmitted(ComputeWeight(e.Raw))
 		p.unforwarded = append(p.unforwarded, e)
 		if len(p.unforwarded) == 1 {
 			p.environment.RequestTick()

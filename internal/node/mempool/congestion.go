@@ -37,6 +37,8 @@ type recentBlock struct {
 	transactionCount int
 	// localCost is the forwarding cost of this node's submissions, if isFull.
 	localCost time.Duration
+	// localWeight is the weight of those submissions, in any block.
+	localWeight int
 	// payments is nil unless isFull.
 	isFull   bool
 	payments []payment
@@ -50,6 +52,7 @@ type congestion struct {
 	blocks []recentBlock
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
+	drain  drainMeter
 	// oldestAge is the highest age of a submission.
 	oldestAge time.Duration
 	// refusedTips has the highest refused tip for each round of the turn list that has a submission of maxQueueAge.
@@ -76,6 +79,7 @@ func (c *congestion) addBlock(block recentBlock) {
 	if block.isFull {
 		c.unappliedTime += block.duration
 	}
+	c.drain.addBlock(&block)
 	c.blocks, c.levels = append(c.blocks, block), nil
 	for c.sumDurations()-c.blocks[0].duration >= congestionMemory {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
@@ -99,6 +103,7 @@ func (p *Pool) IsCongested() bool { return p.isCongested.Load() }
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
+	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return
@@ -109,6 +114,10 @@ func (p *Pool) updateRefusals() {
 		if len(a.submissions) > 0 {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
 		}
+	}
+	if isDraining {
+		clear(c.refusedTips)
+		clear(c.isHeavy)
 	}
 	// If higher tips wait too, they exceed what the tip list takes. The suggested tip then keeps rising just above them, and
 	// would admit an unlimited backlog, so only a large step is admitted.

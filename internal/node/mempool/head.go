@@ -115,9 +115,10 @@ func (p *Pool) recordUsage(block *execution.Block) {
 		if recent.isFull {
 			cost = p.capacity.ComputeCost(work.Work)
 			recent.payments = append(recent.payments, payment{offered.getTip(baseFee), cost})
-			if e := p.table.entryByHash[block.Receipts[index].TxHash]; e != nil && e.submission != nil {
-				recent.localCost += computeForwardingCost(e.Raw, cost)
-			}
+		}
+		if e := p.table.entryByHash[block.Receipts[index].TxHash]; e != nil && e.submission != nil {
+			recent.localCost += computeForwardingCost(e.Raw, cost)
+			recent.localWeight += ComputeWeight(e.Raw)
 		}
 		recent.transactionCount++
 		p.estimator.addTransaction(block.Senders[index], &offered, work, block.Receipts[index].GasUsed, cost)

@@ -78,6 +78,7 @@ func (p *Pool) IsBehind(networkHeight protocol.Height) bool {
 func (p *Pool) DiscardProposals() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.congestion.drain.recoveryTime = maxRecoveryTime
 	p.resetOrderedHeights()
 }
 

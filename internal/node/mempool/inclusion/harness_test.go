@@ -99,7 +99,9 @@ func (h *harness) CheckTransaction(*execution.Transaction) error { return nil }
 func (h *harness) IsRestricted(protocol.Height) bool             { return h.isRestricted }
 func (h *harness) GetLoad() float64                              { return 0 }
 
-func (h *harness) EstimateForwardingCost(*execution.Transaction) time.Duration { return h.estimatedCost }
+func (h *harness) EstimateForwardingCost(*execution.Transaction) time.Duration {
+	return h.estimatedCost
+}
 
 func (h *harness) runTick() {
 	_, err := h.Tick()
