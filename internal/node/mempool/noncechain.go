@@ -52,6 +52,7 @@ func (c *nonceChain) chargeEntry(e *Entry) {
 
 // selectVariant moves to the affordable variant of nonce with the highest tip. One that has waited while execution
 // rejected more of the others goes first, so that variants which are never paid cannot exclude it.
+// A restricted variant goes last, because witnesses may time one that a payload can hold.
 func (c *nonceChain) selectVariant(nonce uint64) {
 	c.entry = nil
 	if len(c.following) == 0 || c.following[0].nonce != nonce {
@@ -63,16 +64,22 @@ func (c *nonceChain) selectVariant(nonce uint64) {
 		if e.cost.Gt(&c.balance) || e.getTip(baseFee) < 0 {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(e.skippedVariantCount, best.skippedVariantCount), cmp.Compare(e.getTip(baseFee), best.getTip(baseFee))) > 0 {
+		if best == nil || cmp.Or(compareFlags(c.exceedsRestriction(best), c.exceedsRestriction(e)),
+			cmp.Compare(e.skippedVariantCount, best.skippedVariantCount), cmp.Compare(e.getTip(baseFee), best.getTip(baseFee))) > 0 {
 			best = e
 		}
 	}
 	if c.entry, c.following = best, c.following[1:]; best == nil {
 		return
 	}
+	c.isRestricted = c.exceedsRestriction(best)
 	c.chargeEntry(best)
 	c.tip, c.sequence = min(c.tip, best.getTip(baseFee)), max(c.sequence, best.sequence)
-	c.isRestricted = c.head.isRestricted && c.chargedBytes > RestrictedSenderBytes
+}
+
+// exceedsRestriction reports whether the restriction of delegated senders excludes e as the next entry.
+func (c *nonceChain) exceedsRestriction(e *Entry) bool {
+	return c.head.isRestricted && c.account.IsDelegated && c.chargedBytes+CountChargedBytes(e.Transaction) > RestrictedSenderBytes
 }
 
 func deductCost(balance, cost *uint256.Int) {

@@ -71,7 +71,8 @@ func (s *witnessedSender) updateValidity(height protocol.Height, baseFee int64, 
 		if isValid {
 			tip, byteCount = min(tip, t.tipCap, t.feeCap-baseFee), byteCount+mempool.CountChargedBytes(t.Transaction)
 			_, lacksFunds := balance.SubOverflow(&balance, &t.cost)
-			isValid = t.Nonce() == s.Nonce+uint64(index) && tip >= 0 && !lacksFunds && (!isRestricted || !s.IsDelegated || byteCount <= mempool.RestrictedSenderBytes)
+			isValid = t.Nonce() == s.Nonce+uint64(index) && index < mempool.MaxSenderNonces && tip >= 0 &&
+				!lacksFunds && (!isRestricted || !s.IsDelegated || byteCount <= mempool.RestrictedSenderBytes)
 		}
 		if isValid {
 			t.validHeight, t.tip = min(t.validHeight, height), tip
@@ -165,15 +166,24 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 			}
 		}
 	}
+	hasConflict := make(map[*witnessedSender]bool)
 	for index, executed := range block.Transactions() {
 		if sender := w.byAddress[block.Senders[index]]; sender != nil {
 			if position, isFound := sender.findNonce(executed.Nonce()); isFound && sender.transactions[position].Hash() != block.Receipts[index].TxHash {
 				conflicting := sender.transactions[position]
 				penalty := (1 + conflictPenalty) * mempool.ComputeWeight(conflicting.Raw)
 				conflicting.budget.ReserveN(now, min(penalty, int(conflicting.budget.TokensAt(now))))
+				hasConflict[sender] = true
 			}
 			sender.Nonce, sender.isStale = executed.Nonce()+1, true
 			w.removeUsedNonces(sender, now)
+		}
+	}
+	// The other version may cost more, or use further nonces. So the leader could not know before this block that the rest is valid.
+	for sender := range hasConflict {
+		sender.restartWaits(0)
+		for _, t := range sender.transactions {
+			t.validHeight = neverValid
 		}
 	}
 }
