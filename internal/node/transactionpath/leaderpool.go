@@ -114,13 +114,9 @@ func (p *LeaderPool) Tick() (deadline time.Time, err error) {
 		return deadline, err
 	}
 	p.updateLag()
-	wasLeading := p.isLeading
 	p.isLeading = slices.Contains(p.config.NextLeaders(1), quorum.ValidatorIndex(p.self.Load()))
-	if wasLeading && !p.isLeading {
-		p.receiver.DropQueued()
-	}
 	deadline = p.sender.Tick()
-	receiverDeadline := p.receiver.Tick()
+	receiverDeadline := p.receiver.Tick(p.isLeading)
 	monitorDeadline, err := p.monitor.Tick()
 	for _, other := range []time.Time{receiverDeadline, monitorDeadline} {
 		if !other.IsZero() && other.Before(deadline) {

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"errors"
 	"hash/maphash"
 	"slices"
@@ -22,46 +21,12 @@ const maxMergeDelay = 20 * time.Millisecond
 
 var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender hint")
 
-type item struct {
-	raw         []byte
-	fingerprint uint64
-	// hint is empty if the peer sent none.
-	hint []byte
-	from quorum.ValidatorIndex
-	kind mempool.MessageKind
-}
-
-// queueClass separates the transactions that share the validation equally.
-type queueClass struct {
-	kind mempool.MessageKind
-	// outbids means that the transactions claim a higher tip than the recent full blocks paid.
-	outbids bool
-}
-
-var queueClasses = [...]queueClass{{mempool.KindForwarded, false}, {mempool.KindForwarded, true}, {mempool.KindRelayed, false}, {mempool.KindRelayed, true}}
-
-// peerQueue has the unvalidated transactions of one peer and class, in the peer's order, which puts the best of a backlog first.
-type peerQueue struct {
-	items  []item
-	weight int
-	// isQueued has the fingerprints of items. An entry node repeats a submission each second, also if it still waits here.
-	isQueued map[uint64]bool
-}
-
-type peer struct {
-	queues [len(queueClasses)]peerQueue
-	// hasSentWrongHint makes the receiver ignore the hints, because a wrong one also spoils those of other peers in its batch.
-	hasSentWrongHint bool
-	// If awaitsCredit, uncreditedCount forwarded items must leave the queues first.
-	awaitsCredit    bool
-	uncreditedCount int
-	creditedAt      time.Time
-}
-
 // Receiver is the side of the leader. It is safe for concurrent use.
 //
-// The classes that wait get equal shares of a batch, and the peers take turns within each. So a new leader starts with the
-// best of every entry node's backlog, a high tip overtakes that backlog, and relays that nobody pays for get at most half.
+// The peers that wait get equal weights of a batch, so a third of the validators gets at most a third, whatever they send. The classes
+// of a peer share its part. So a new leader starts with the best of every entry node's backlog, and a high tip overtakes that backlog.
+//
+// Only a leader validates. Another validator keeps what it receives for a short time, because its term may be about to start.
 type Receiver struct {
 	config      mempool.Config
 	environment mempool.Environment
@@ -71,8 +36,10 @@ type Receiver struct {
 	mutex sync.Mutex
 	// peers is indexed by validator.
 	peers []peer
-	// waiting has the non-empty queues of each class in the order of their turns.
-	waiting [len(queueClasses)][]*peerQueue
+	// waiting has the peers with items in the order of their turns.
+	waiting []*peer
+	// isLeading dates from the last tick.
+	isLeading bool
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
 	nextMergeAt                   time.Time
@@ -91,7 +58,7 @@ func NewReceiver(config mempool.Config, environment mempool.Environment, pool *m
 func (r *Receiver) EnterEpoch(network *protocol.Network) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), [len(queueClasses)][]*peerQueue{}, 0
+	r.peers, r.waiting, r.queuedWeight = make([]peer, network.ValidatorSet.Size()), nil, 0
 	r.queuedSince.Store(nil)
 }
 
@@ -106,35 +73,39 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 	r.mutex.Lock()
 	wasIdle := r.queuedWeight == 0
 	for _, index := range missing {
-		class := slices.Index(queueClasses[:], queueClass{kind, outbids(encodings[index])})
-		queue, fingerprint := &r.peers[from].queues[class], maphash.Bytes(r.seed, encodings[index])
+		source := &r.peers[from]
+		queue, fingerprint := source.getQueue(queueClass{kind, outbids(encodings[index])}), maphash.Bytes(r.seed, encodings[index])
 		// At the limit on all queues, each can still hold one batch.
 		if queue.isQueued[fingerprint] || r.queuedWeight >= mempool.MaxSharedWeight/2 && queue.weight >= mempool.MaxBatchWeight {
 			continue
 		}
 		if len(queue.items) == 0 {
-			r.waiting[class], queue.isQueued = append(r.waiting[class], queue), make(map[uint64]bool)
+			queue.isQueued = make(map[uint64]bool)
+		}
+		if source.weight == 0 {
+			r.waiting = append(r.waiting, source)
 		}
 		queue.isQueued[fingerprint] = true
 		// A copy keeps one item from retaining its whole message, which the weight would not count.
 		queued := item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind}
-		if len(hints) > 0 && !r.peers[from].hasSentWrongHint {
+		if len(hints) > 0 && !source.hasSentWrongHint {
 			queued.hint = slices.Clone(hints[index*senderhint.Size:][:senderhint.Size])
 		}
 		queue.items = append(queue.items, queued)
-		r.addWeight(queue, mempool.ComputeWeight(queued.raw))
+		queue.weight += mempool.ComputeWeight(queued.raw)
+		r.addWeight(source, mempool.ComputeWeight(queued.raw))
 	}
 	r.mutex.Unlock()
-	if deadline := r.Tick(); wasIdle && !deadline.IsZero() {
+	if deadline := r.startJobs(); wasIdle && !deadline.IsZero() {
 		r.environment.RequestTick()
 	}
 }
 
-func (r *Receiver) addWeight(queue *peerQueue, weight int) {
+func (r *Receiver) addWeight(source *peer, weight int) {
 	if r.queuedWeight == 0 {
 		r.queuedSince.Store(new(r.config.Now()))
 	}
-	queue.weight += weight
+	source.weight += weight
 	if r.queuedWeight += weight; r.queuedWeight == 0 {
 		r.queuedSince.Store(nil)
 	}
@@ -147,9 +118,30 @@ func (r *Receiver) IsBacklogged() bool {
 }
 
 // Tick starts the validations that are due. It returns the latest time for its next call, or the zero time if it needs none.
-func (r *Receiver) Tick() (deadline time.Time) {
+// At the end of this validator's term it drops the queues, because the next leader gets the same transactions.
+func (r *Receiver) Tick(isLeading bool) (deadline time.Time) {
 	now := r.config.Now()
 	r.mutex.Lock()
+	since := r.queuedSince.Load()
+	switch {
+	case since == nil:
+	case !isLeading && (r.isLeading || now.Sub(*since) >= mempool.RetryInterval):
+		r.dropQueues(func(*peer) bool { return true })
+	case isLeading && !r.isLeading: // The time before the term shows no saturation.
+		r.queuedSince.Store(&now)
+	}
+	r.isLeading = isLeading
+	r.mutex.Unlock()
+	return r.startJobs()
+}
+
+func (r *Receiver) startJobs() (deadline time.Time) {
+	now := r.config.Now()
+	r.mutex.Lock()
+	if !r.isLeading {
+		r.mutex.Unlock()
+		return deadline
+	}
 	jobCount := max(r.queuedWeight/mempool.MaxBatchWeight-r.pendingJobCount, 0)
 	if r.queuedWeight > (r.pendingJobCount+jobCount)*mempool.MaxBatchWeight {
 		if now.Before(r.nextMergeAt) {
@@ -173,32 +165,17 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	defer r.mutex.Unlock()
 	r.pendingJobCount--
 	r.nextMergeAt = r.config.Now().Add(mergeDelay)
-	// The next item has the kind with less weight in the batch, and within that the class with less.
-	var classWeights [len(queueClasses)]int
-	var kindWeights [mempool.KindRelayed + 1]int
-	for r.queuedWeight > 0 && kindWeights[mempool.KindForwarded]+kindWeights[mempool.KindRelayed] < mempool.MaxBatchWeight {
-		class := slices.IndexFunc(r.waiting[:], func(queues []*peerQueue) bool { return len(queues) > 0 })
-		for other, queues := range r.waiting {
-			kindLead := kindWeights[queueClasses[other].kind] - kindWeights[queueClasses[class].kind]
-			if len(queues) > 0 && cmp.Or(kindLead, classWeights[other]-classWeights[class]) < 0 {
-				class = other
-			}
+	for batchWeight := 0; r.isLeading && r.queuedWeight > 0 && batchWeight < mempool.MaxBatchWeight; {
+		source := r.waiting[0]
+		if source.excessWeight == 0 {
+			next := source.takeItem()
+			source.excessWeight = mempool.ComputeWeight(next.raw)
+			batch, batchWeight = append(batch, next), batchWeight+source.excessWeight
+			r.addWeight(source, -source.excessWeight)
 		}
-		queue := r.waiting[class][0]
-		r.waiting[class] = r.waiting[class][1:]
-		next := queue.items[0]
-		queue.items[0], queue.items = item{}, queue.items[1:]
-		delete(queue.isQueued, next.fingerprint)
-		if len(queue.items) > 0 {
-			r.waiting[class] = append(r.waiting[class], queue)
-		}
-		batch = append(batch, next)
-		weight := mempool.ComputeWeight(next.raw)
-		classWeights[class] += weight
-		kindWeights[next.kind] += weight
-		r.addWeight(queue, -weight)
-		if next.kind == mempool.KindForwarded {
-			r.peers[next.from].uncreditedCount--
+		source.excessWeight--
+		if r.waiting = r.waiting[1:]; source.weight > 0 {
+			r.waiting = append(r.waiting, source)
 		}
 	}
 	r.grantCredits()
@@ -272,30 +249,22 @@ func (r *Receiver) validateBatch() {
 // rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.
 func (r *Receiver) rejectPeer(invalid item, err error) {
 	r.mutex.Lock()
-	if errors.Is(err, errWrongHint) && int(invalid.from) < len(r.peers) {
+	isPeer := int(invalid.from) < len(r.peers)
+	if isPeer && errors.Is(err, errWrongHint) {
 		r.peers[invalid.from].hasSentWrongHint = true
 	}
-	r.dropQueues(func(queue *peerQueue) bool { return queue.items[0].from == invalid.from })
+	r.dropQueues(func(source *peer) bool { return isPeer && source == &r.peers[invalid.from] })
 	r.mutex.Unlock()
 	r.environment.ReportInvalid(invalid.kind.GetChannel(), invalid.from, err)
 }
 
-func (r *Receiver) dropQueues(isDropped func(*peerQueue) bool) {
-	for class := range r.waiting {
-		r.waiting[class] = slices.DeleteFunc(r.waiting[class], func(queue *peerQueue) bool {
-			if !isDropped(queue) {
-				return false
-			}
-			r.peers[queue.items[0].from].uncreditedCount, queue.items = 0, nil
-			r.addWeight(queue, -queue.weight)
-			return true
-		})
-	}
-}
-
-// DropQueued follows the end of this validator's term, after which the next leader gets the same transactions.
-func (r *Receiver) DropQueued() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.dropQueues(func(*peerQueue) bool { return true })
+func (r *Receiver) dropQueues(isDropped func(*peer) bool) {
+	r.waiting = slices.DeleteFunc(r.waiting, func(source *peer) bool {
+		if !isDropped(source) {
+			return false
+		}
+		source.uncreditedCount, source.queues = 0, [len(queueClasses)]peerQueue{}
+		r.addWeight(source, -source.weight)
+		return true
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -27,7 +28,8 @@ const (
 	// batchInterval is the least time between two relays of a witness, and between two late batches of an entry node.
 	batchInterval = 150 * time.Millisecond
 	// The state of a sender without a wait is read at every stateReadBlocks-th block, for changes that blocks do not show.
-	stateReadBlocks = 4
+	// With more than maxBlockReads such reads in a block they become rarer, which can only delay a wait.
+	stateReadBlocks, maxBlockReads = 4, mempool.MaxSenderReads / 4
 )
 
 var errLateRateExceeded = errors.New("the peer exceeds its rate of late transactions")
@@ -107,9 +109,9 @@ func (m *Monitor) selectUnknownItems(from quorum.ValidatorIndex, items [][]byte)
 // readSenders reads the state of each sender that has changed or that could cause a complaint, and updates its validity.
 func (m *Monitor) readSenders() error {
 	var state mempool.State
-	height := m.head.Height()
+	height, readInterval := m.head.Height(), protocol.Height(max(stateReadBlocks, len(m.witnessed.senders)/maxBlockReads))
 	for _, sender := range m.witnessed.senders {
-		isOutdated := sender.readHeight+stateReadBlocks <= height || (sender.readHeight < height && sender.hasWait())
+		isOutdated := sender.readHeight+readInterval <= height || (sender.readHeight < height && sender.hasWait())
 		if len(sender.transactions) == 0 || (!sender.isStale && !isOutdated) {
 			continue
 		}
