@@ -83,6 +83,23 @@ func requireP99(name string, start, limit time.Duration) func(testing.TB, simula
 	}
 }
 
+// requireNoFailure requires a receipt for every transaction of one stream, without a refusal.
+func requireNoFailure(name string) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		if window := result.MeasureWindow(0, result.Duration, name); window.FailedCount > 0 || window.P99 == 0 {
+			t.Errorf("transactions of %s failed in %s", name, window)
+		}
+	}
+}
+
+func requireAll(checks ...func(testing.TB, simulation.Result)) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		for _, check := range checks {
+			check(t, result)
+		}
+	}
+}
+
 func requireMinimumBaseFee(t testing.TB, result simulation.Result) {
 	for _, block := range result.Blocks {
 		if minimum := protocol.GetCurrentRules().MinBaseFee; block.BaseFee > int64(minimum)*11/10 {
@@ -202,7 +219,25 @@ func listPathCases() map[string]pathCase {
 			check: requireP99("users", 0, 1500*time.Millisecond),
 		},
 		"costly leader": {
-			scenario: newMission(10*second, nil, fault{From: second, To: 10 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), check: requireP99("users", 0, 4*second),
+			scenario: newMission(10*second, nil, fault{From: second, To: 10 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), check: requireAll(requireNoFailure("users"), requireP99("users", 0, 4*second)),
+		},
+		"backlog behind a costly leader": {
+			scenario: editScenario(newMission(14*second, nil, fault{From: 2 * second, To: 6 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
+				c.Machines = repeatMachine(smallValidatorCount, 4, 0.5)
+			}),
+			check: requireNoFailure("users"),
+		},
+		"backlog behind three costly leaders": {
+			scenario: editScenario(newMission(16*second, nil, fault{From: 2 * second, To: 16 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
+				c.Machines = repeatMachine(smallValidatorCount, 4, 0.7)
+			}),
+			check: requireNoFailure("users"),
+		},
+		"many costly wallets outbid everyone": {
+			scenario: editScenario(newMission(10*second, []stream{
+				{Name: "wallets", From: second, To: 4 * second, Rate: 45, SenderCount: 64, Tip: 10 * idleTip, Work: simulation.CostliestWork, Callee: 1},
+			}), func(c *scenario) { c.Streams[0].OutbidPercent = 0 }),
+			check: requireAll(requireNoFailure("users"), requireP99("users", 0, 1500*time.Millisecond)),
 		},
 		"costly leader on slow cores": {
 			scenario: editScenario(newMission(16*second, nil, fault{From: second, To: 16 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
@@ -257,7 +292,7 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 leaders hang while bots outbid everyone": {
 			scenario: newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true}),
-			check:    requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload",
+			check:    requireP99("users", 0, 4*second),
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16

@@ -28,7 +28,9 @@ func TestRequestsQueueAtGatesThatConsensusDoesNotPass(t *testing.T) {
 	chain, raw := ledger.NewChain(), ledger.NewTransaction(mempooltest.Transaction{})
 	p := New(Config{Network: network, Now: time.Now}, Environment{
 		Chain: chain, GetState: func(height protocol.Height) (State, error) { return chain.GetState(height), nil }, RequestTick: func() {},
-		DecodeSubmitted: func(_ Client, raw []byte, _ int64) (*execution.Transaction, error) { return ledger.DecodeTransaction(raw) },
+		DecodeSubmitted: func(_ Client, raw []byte, _ int64) (*execution.Transaction, error) {
+			return ledger.DecodeTransaction(raw)
+		},
 	})
 	require.NoError(t, p.Tick())
 	var group sync.WaitGroup

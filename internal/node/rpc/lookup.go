@@ -57,7 +57,7 @@ func (s *Server) locateTransaction(chain snapshot, hash common.Hash) (execution.
 
 // recordAdmission lets lookUpTransaction answer for a transaction that leaves the mempool before the first lookup.
 // The node had executed priorHeight before the admission.
-func (s *Server) recordAdmission(submission *mempool.Submission, priorHeight protocol.Height) { //nolint:unused // submitOnce is to call it
+func (s *Server) recordAdmission(submission *mempool.Submission, priorHeight protocol.Height) {
 	if !submission.IsRepeated() {
 		s.absenceHeights.Add(submission.Hash(), priorHeight)
 	}

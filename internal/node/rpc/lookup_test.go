@@ -46,7 +46,7 @@ func TestPruningNodeHasNoProofOfAPooledTransaction(t *testing.T) {
 }
 
 func TestPruningNodeReportsAReplacedTransactionAsAbsentWhileItIsPolled(t *testing.T) {
-	for _, isPolledFirst := range []bool{true} {
+	for _, isPolledFirst := range []bool{true, false} {
 		node, advanceChain := startPruningNode(t)
 		original := node.signPayment(node.Accounts[0], common.Address{1}, 1, 1)
 		require.NoError(t, node.client.SendTransaction(t.Context(), original))

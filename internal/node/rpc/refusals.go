@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,6 +27,27 @@ import (
 var stateDependentRefusals = []error{
 	core.ErrInsufficientFunds, core.ErrFeeCapTooLow, core.ErrNonceTooLow, txpool.ErrReplaceUnderpriced, txpool.ErrGasLimit, gaps.ErrMissing,
 	mempool.ErrNonceOrdered,
+}
+
+// finalPhrases rewords the phrases of go-ethereum by which viem and ethers recognize a final refusal, whatever its code.
+var finalPhrases = strings.NewReplacer(
+	"insufficient funds", "the balance does not suffice",
+	"nonce too low", "the nonce is used",
+	"nonce too high", "the nonce is too far ahead",
+	"nonce has max value", "the nonce is at its maximum",
+	"max fee per gas less than block base fee", "maxFeePerGas does not cover the base fee",
+	"replacement transaction underpriced", "the fees do not replace those of a pooled transaction",
+	"gas limit reached", "the block has no gas left",
+	"intrinsic gas too low", "the gas limit does not cover the intrinsic gas",
+)
+
+// rewordRetryable keeps stock clients from reporting err, the error of a send, as final unless it is.
+func rewordRetryable(err error) error {
+	retryableCodes := []int{pinapi.CodeReceiptTimeout, pinapi.CodeSyncing, pinapi.CodeOverloaded}
+	if reply, isReply := errors.AsType[*rpcError](err); isReply && slices.Contains(retryableCodes, reply.code) {
+		return &rpcError{code: reply.code, message: finalPhrases.Replace(reply.message), data: reply.data}
+	}
+	return err
 }
 
 // errOutcomeUnknown marks an accepted transaction that left the mempool, but that another node's copy can still execute.
@@ -73,7 +95,7 @@ func (s *Server) submitOnce(ctx context.Context, raw []byte, isPrepaid bool) (*a
 	}
 	if err != nil {
 		submission, err = mempool.ResolveRefusal(raw, err, func(hash common.Hash) (execution.TransactionLocation, bool, error) {
-			return s.locateTransaction(ctx, hash)
+			return s.locateSentTransaction(ctx, hash)
 		})
 	}
 	switch {
@@ -82,12 +104,13 @@ func (s *Server) submitOnce(ctx context.Context, raw []byte, isPrepaid bool) (*a
 	case err != nil:
 		return nil, refusal{err}
 	}
+	s.recordAdmission(submission, priorHeight)
 	return &acceptedSend{submission, raw, priorHeight}, nil
 }
 
-// locateTransaction is Chain.GetTransactionLocation for a caller without a worker. The index holds only a prefix of each hash, so
+// locateSentTransaction is Chain.GetTransactionLocation for a caller without a worker. The index holds only a prefix of each hash, so
 // confirming a match can decompress a whole block. That runs on a worker, which bounds it and charges the client for it.
-func (s *Server) locateTransaction(ctx context.Context, hash common.Hash) (location execution.TransactionLocation, isFound bool, err error) {
+func (s *Server) locateSentTransaction(ctx context.Context, hash common.Hash) (location execution.TransactionLocation, isFound bool, err error) {
 	location, isFound, err = s.config.Chain.GetCachedTransactionLocation(hash)
 	if !errors.Is(err, execution.ErrBlockNotCached) {
 		return location, isFound, err
@@ -125,7 +148,7 @@ func (s *Server) resolveDrop(ctx context.Context, dropped *acceptedSend) (locati
 		}
 		isNonceUsed = true
 	}
-	location, found, err := s.locateTransaction(ctx, dropped.Hash())
+	location, found, err := s.locateSentTransaction(ctx, dropped.Hash())
 	switch {
 	case found || err != nil && !errors.Is(err, gaps.ErrMissing):
 		return location, err

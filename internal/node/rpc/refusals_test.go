@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"math/big"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,9 +24,12 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/watch"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // signPayment returns a transfer of value with nonce 0, whose fees are feeFactor times the usual ones.
@@ -176,7 +180,7 @@ func TestSkippedTransactionGetsARetryableError(t *testing.T) {
 	node.waitUntilPooled(skipped)
 	block := node.commitBlock(node.signPayment(user, common.Address{1}, params.Ether/2, 1), skipped)
 	require.Len(t, block.Skipped, 1)
-	requireCode(t, pinapi.CodeReceiptTimeout, "insufficient funds", getError(waitForReceipt()))
+	requireCode(t, pinapi.CodeReceiptTimeout, "the balance does not suffice", getError(waitForReceipt()))
 }
 
 func TestRefusedAndRepeatedSendsAreThrottled(t *testing.T) {
@@ -256,4 +260,81 @@ func TestRepeatedSendIsChargedAfterItsWait(t *testing.T) {
 		exhaustThrottle()
 		return getError(node.server.followSubmission(ctx, accepted, func(context.Context, execution.TransactionLocation) (any, error) { return true, nil }))
 	}))
+}
+
+// stockFinalErrors has the patterns by which viem and ethers classify an error that depends on the state.
+var stockFinalErrors = regexp.MustCompile(`(?i)insufficient funds|too low|nonce too high|less than block base fee|underpriced|gas limit reached`)
+
+func TestRetryableErrorOfASendDoesNotReadAsAFinalOne(t *testing.T) {
+	node := startNode(t)
+	node.commitBlock(node.signPayment(node.Accounts[0], common.Address{1}, 1, 1))
+	require.NoError(t, node.client.SendTransaction(t.Context(), node.signPayment(node.Accounts[1], common.Address{1}, 1, 2)))
+	node.waitForConfirmation.Store(func(context.Context, time.Time) error { return context.DeadlineExceeded })
+	signTransfer := func(nonce uint64, feeCap int64) *types.Transaction {
+		return types.MustSignNewTx(node.Accounts[2].Key, node.client.Verifier().Signer(), &types.DynamicFeeTx{Nonce: nonce, Gas: params.TxGas, GasFeeCap: big.NewInt(feeCap), To: &common.Address{1}})
+	}
+	for name, transaction := range map[string]*types.Transaction{
+		"no funds":        node.signPayment(&executiontest.Account{Key: mustSucceed(crypto.GenerateKey())(t)}, common.Address{1}, 1, 1),
+		"used nonce":      node.signPayment(node.Accounts[0], common.Address{1}, 2, 1),
+		"low replacement": node.signPayment(node.Accounts[1], common.Address{1}, 1, 1),
+		"low fee cap":     signTransfer(0, 1),
+		"distant nonce":   signTransfer(mempool.MaxSenderNonces, executiontest.GasFeeCap),
+	} {
+		for _, method := range []string{"eth_sendRawTransaction", "eth_sendRawTransactionSync"} {
+			_, err := node.callMethod(method, hexutil.Bytes(mustSucceed(transaction.MarshalBinary())(t)))
+			var reply ethrpc.Error
+			require.ErrorAs(t, err, &reply, name)
+			require.Contains(t, []int{pinapi.CodeSyncing, pinapi.CodeNotReady, pinapi.CodeOverloaded}, reply.ErrorCode(), name)
+			require.NotRegexp(t, stockFinalErrors, reply.Error(), name)
+		}
+	}
+}
+
+func TestSendThatIsRefusedForLoadOrThatDisplacesAnotherIsCharged(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	require.NoError(t, node.client.SendTransaction(t.Context(), node.signPayment(node.Accounts[0], common.Address{1}, 1, 1)))
+	distant := types.MustSignNewTx(node.Accounts[1].Key, node.client.Verifier().Signer(), &types.DynamicFeeTx{
+		Nonce: mempool.MaxSenderNonces, Gas: params.TxGas, GasFeeCap: big.NewInt(executiontest.GasFeeCap), To: &common.Address{1},
+	})
+	for transaction, expectedErr := range map[*types.Transaction]error{distant: mempool.ErrOverloaded, node.signPayment(node.Accounts[0], common.Address{1}, 1, 2): nil} {
+		require.NoError(t, node.requireCharge(func(ctx context.Context, exhaustThrottle func()) error {
+			exhaustThrottle()
+			assert.ErrorIs(t, getError(node.server.submitTransaction(ctx, mustSucceed(transaction.MarshalBinary())(t), time.Minute)), expectedErr)
+			return nil
+		}))
+	}
+}
+
+func TestResendReadsABlockFromDiskOnlyOnAWorker(t *testing.T) {
+	history := executiontest.NewHarness(t)
+	old, recent := history.SignCall(history.Accounts[0], &common.Address{1}, nil), history.SignCall(history.Accounts[1], &common.Address{1}, nil)
+	history.ExecuteBlock(nil, old)
+	history.ExecuteBlock(nil)
+	history.Reopen() // This empties the cache of blocks.
+	history.ExecuteBlock(nil, recent)
+	node := startNode(t)
+	server := &Server{workers: node.server.workers, config: Config{Chain: history.Chain, Pool: mempool.New(mempool.Config{Network: history.Network, Now: time.Now}, mempool.Environment{
+		Chain: history.Chain, GetState: func(height protocol.Height) (mempool.State, error) { return history.Chain.GetState(height) },
+		DecodeSubmitted: func(_ mempool.Client, raw []byte, _ int64) (*execution.Transaction, error) {
+			return history.Config.Transactions.Decode(raw)
+		},
+	})}}
+	resendTransaction := func(raw []byte, timeout time.Duration) (err error) {
+		transport := jsonrpc.NewServer(fairshare.NewPool(2), fairshare.NewThrottle(1), node.server.config.Logger)
+		require.NoError(t, transport.RegisterAPI("test", scanAPI(func(ctx context.Context) (json.RawMessage, error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			_, err = server.submitOnce(ctx, raw, false)
+			return json.RawMessage("true"), nil
+		})))
+		connection := transport.DialInProcess()
+		defer connection.Close()
+		require.NoError(t, connection.Call(nil, "test_scan"))
+		return err
+	}
+	require.NoError(t, resendTransaction(old, time.Minute))
+	node.occupyWorkers(countReadWorkers(), server.workers.RunTask)
+	require.NoError(t, resendTransaction(recent, time.Minute))
+	require.ErrorIs(t, resendTransaction(old, time.Millisecond), errkind.ErrUnavailable)
 }

@@ -66,9 +66,9 @@ func (s *Server) serveSend(ctx context.Context, raw []byte, timeout time.Duratio
 		return getResult(ctx, accepted)
 	})
 	if reply, failed := errors.AsType[*rpcError](err); failed && accepted != nil && reply.data == nil {
-		return nil, &rpcError{code: reply.code, message: reply.message, data: accepted.Hash()}
+		err = &rpcError{code: reply.code, message: reply.message, data: accepted.Hash()}
 	}
-	return result, err
+	return result, rewordRetryable(err)
 }
 
 // resultWaiter returns the reply for an executed transaction, once its block is certified.

@@ -271,3 +271,37 @@ func TestHigherTipThatTheTipListServesIsNeverRefused(t *testing.T) {
 		node.commitProposal()
 	}
 }
+
+func TestBusyKeyKeepsItsTurnsBesideWalletsWithFewCostlyTransactions(t *testing.T) {
+	const keyCost, hostileCost = 2 * time.Millisecond, 150 * time.Millisecond
+	node := newModelNode(t, 0)
+	node.teachCosts(hostileCost, keyCost)
+	node.forwardTransactions(1, slices.Concat(node.newTransactions(64, newSender, 9, hostileCost), node.newTransactions(400, 1, 1, keyCost))...)
+	var keyWork time.Duration
+	for range 20 {
+		keyWork += node.sumCosts(node.commitProposal(), 1)
+	}
+	require.GreaterOrEqual(t, keyWork, hostileCost*9/10, "the key gets as much as a wallet does")
+}
+
+// The backlog needs 4 s of full blocks, which is twice the age at which an overload is refused.
+func TestBacklogOfAnOutageCausesRefusalsOnlyIfItDoesNotDrain(t *testing.T) {
+	const cost, blockCapacity = time.Millisecond, 100
+	for offeredPerBlock, isRefused := range map[int]bool{blockCapacity * 3 / 4: false, blockCapacity * 11 / 10: true} {
+		node := newModelNode(t, 0)
+		node.teachCosts(cost)
+		for _, raw := range node.newTransactions(40*blockCapacity, newSender, 1, cost) {
+			node.submitTransaction(raw)
+		}
+		refusedCount := 0
+		for range 60 {
+			for _, raw := range node.newTransactions(offeredPerBlock, newSender, 1, cost) {
+				if _, err := node.path.Submit(mempool.Client{}, raw); err != nil {
+					refusedCount++
+				}
+			}
+			node.commitProposal()
+		}
+		require.Equal(t, isRefused, refusedCount > 0, "%d refusals of %d transactions for each block", refusedCount, offeredPerBlock)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
+	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -157,6 +158,16 @@ func TestSkippedEntriesOfOneSenderDoNotRestrictAnother(t *testing.T) {
 	node := newRestrictedNode(t)
 	node.submitTransaction(node.signTransfer(1, 2, setDataBytes(largeDataBytes)))
 	require.Equal(t, 1, len(node.selectTransactions(node.GetHeadPayload())), "selected transactions")
+}
+
+func TestRestrictedVariantDoesNotHideOneThatAPayloadCanHold(t *testing.T) {
+	node := newRestrictedNode(t)
+	small := node.signTransfer(1, 2)
+	node.forwardTransactions(1, node.signTransfer(1, 2, setDataBytes(largeDataBytes), raiseFees(50)), node.signTransfer(3, 2, setDataBytes(largeDataBytes), raiseFees(90)))
+	node.queueTransactions(mempool.KindRelayed, 2, small)
+	node.validateQueued()
+	parent := node.finalizeChild(node.GetHeadPayload()) // Its state is unknown, so no entry is exempt.
+	require.Equal(t, [][]byte{small}, node.selectTransactions(parent))
 }
 
 func TestExemptEntryCannotBeDrained(t *testing.T) {

@@ -78,6 +78,8 @@ func TestNewLeaderProposesTheBestOfABacklogBeforeItHasValidatedTheRest(t *testin
 	entry.runFor(blockInterval)
 	entry.leaders = []quorum.ValidatorIndex{2}
 	leader.queueTransactions(mempool.KindForwarded, 1, entry.runFor(10 * time.Millisecond)[2]...)
+	leader.leaders = entry.leaders
+	leader.advanceTime(0)
 	leader.runJob()
 	require.Equal(t, mempool.MaxBatchWeight, leader.path.GetStatus().PeerTransactionCount)
 	require.Subset(t, leader.proposePayload(leader.tip.Height).Transactions, [][]byte{user, highest})
@@ -97,11 +99,9 @@ func TestLeaderMergesMessagesAndValidatesEachTransactionOnce(t *testing.T) {
 	require.Equal(t, []int{25}, node.decodedBatches)
 }
 
-func TestRelaysAndForwardedTransactionsEachGetHalfOfTheValidation(t *testing.T) {
+func TestRelaysAndForwardedTransactionsEachGetHalfOfTheirPeersValidation(t *testing.T) {
 	node := newModelNode(t, 0)
-	for from := range quorum.ValidatorIndex(3) {
-		node.queueTransactions(mempool.KindRelayed, 1+from, node.newTransactions(1000, newSender, 1, lightCost)...)
-	}
+	node.queueTransactions(mempool.KindRelayed, 1, node.newTransactions(3000, newSender, 1, lightCost)...)
 	forwarded := node.newTransactions(1000, newSender, 1, lightCost)
 	node.queueTransactions(mempool.KindForwarded, 1, forwarded...)
 	node.runJob()
@@ -109,6 +109,118 @@ func TestRelaysAndForwardedTransactionsEachGetHalfOfTheValidation(t *testing.T) 
 	pooledCount := node.path.GetStatus().PeerTransactionCount
 	require.True(t, node.isPooled(forwarded[pooledCount/2-1]))
 	require.False(t, node.isPooled(forwarded[pooledCount/2]))
+}
+
+func TestPeerGetsAnEqualShareOfTheValidationWhateverItSends(t *testing.T) {
+	for name, dataBytes := range map[string]int{"small": 0, "large": 7500} {
+		t.Run(name, func(t *testing.T) {
+			const jobCount, peerCount = 3, 3
+			node := newModelNode(t, 0)
+			node.commitFullBlocks(blockInterval, 5)
+			for _, kind := range []mempool.MessageKind{mempool.KindForwarded, mempool.KindRelayed} {
+				for _, tip := range []int64{1, 9} {
+					node.queueTransactions(kind, 1, node.newTransactions(400, newSender, tip, lightCost, setModelDataBytes(dataBytes))...)
+				}
+			}
+			node.queueTransactions(mempool.KindForwarded, 2, node.newTransactions(1000, newSender, 1, lightCost)...)
+			honest := node.newTransactions(1000, newSender, 1, lightCost)
+			node.queueTransactions(mempool.KindForwarded, 3, honest...)
+			for range jobCount {
+				node.runJob()
+			}
+			require.True(t, node.isPooled(honest[jobCount*mempool.MaxBatchWeight/peerCount*97/100]))
+		})
+	}
+}
+
+func TestOnlyALeaderValidatesForwardedTransactions(t *testing.T) {
+	node := newModelNode(t, 1)
+	expired, early := node.newTransactions(1000, newSender, 1, lightCost), node.newTransaction(newSender, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 2, expired...)
+	node.queueTransactions(mempool.KindRelayed, 2, expired...)
+	node.runFor(retryInterval)
+	node.queueTransactions(mempool.KindForwarded, 2, early)
+	node.runFor(2 * blockInterval)
+	require.Empty(t, node.jobs)
+
+	node.leaders = []quorum.ValidatorIndex{1}
+	node.advanceTime(0)
+	require.False(t, node.path.receiver.IsBacklogged(), "the time before the term")
+	node.validateQueued()
+	require.True(t, node.isPooled(early))
+	require.Equal(t, 1, node.path.GetStatus().PeerTransactionCount)
+}
+
+func TestPeerCannotPoolWhatNoHonestOneHolds(t *testing.T) {
+	node := newModelNode(t, 0)
+	newTransfer := func(nonce uint64, feeCap int64) []byte {
+		return node.newTransaction(newSender, 0, lightCost, func(spec *mempooltest.Transaction) { spec.Nonce, spec.FeeCap = nonce, feeCap })
+	}
+	permitted := newTransfer(2*maxSenderNonces-1, mempooltest.BaseFee)
+	node.forwardTransactions(1, newTransfer(2*maxSenderNonces, mempooltest.BaseFee), newTransfer(0, mempooltest.BaseFee-1), permitted)
+	require.True(t, node.isPooled(permitted))
+	require.Equal(t, 1, node.path.GetStatus().PeerTransactionCount)
+}
+
+func TestLiarCannotEvictARelayThatItHasSentFirst(t *testing.T) {
+	node := newModelNode(t, 0)
+	late := node.newTransaction(newSender, 1, lightCost)
+	node.forwardTransactions(1, late, node.newTransaction(newSender, 1, lightCost))
+	node.queueTransactions(mempool.KindRelayed, 2, late)
+	node.forwardTransactions(1, node.newTransactions(2*maxLocalWeight/largeWeight, newSender, 9, lightCost, setModelDataBytes(largeDataBytes))...)
+	node.forwardTransactions(1, node.newTransactions(largeWeight, newSender, 9, lightCost)...)
+	require.True(t, node.isPooled(late))
+}
+
+func TestUnfundedRelaysCostFewReadsAndDelayNoOtherRelay(t *testing.T) {
+	const blockCount = 30
+	node := newModelNode(t, 0)
+	newUnfunded := func() []byte {
+		raw := node.newTransaction(newSender, 1, lightCost)
+		node.ledger.IsUnfunded[mempooltest.GetAddress(node.lastSender)] = true
+		return raw
+	}
+	var unfunded [][]byte
+	for range 5000 {
+		unfunded = append(unfunded, newUnfunded())
+	}
+	repeatRelays := func() {
+		for range blockCount {
+			node.queueTransactions(mempool.KindRelayed, 1, unfunded...)
+			node.validateQueued()
+			node.commitTransactions()
+		}
+	}
+	repeatRelays()
+	node.readCount = 0
+	repeatRelays()
+	// The sweeps read MaxSenderReads a second, and each of the 4 witnesses pays for a quarter of that.
+	require.Less(t, node.readCount, blockCount*mempool.MaxSenderReads/6)
+
+	late := newUnfunded()
+	for _, from := range []quorum.ValidatorIndex{1, 2, 1} {
+		node.queueTransactions(mempool.KindRelayed, from, late)
+		node.validateQueued()
+	}
+	delete(node.ledger.IsUnfunded, mempooltest.GetAddress(node.lastSender))
+	node.commitTransactions()
+	require.Equal(t, [][]byte{late}, node.proposePayload(node.tip.Height).Transactions)
+}
+
+func TestCostlySubmissionsDoNotUseUpTheForwardingLimit(t *testing.T) {
+	const hostileCost = 200 * time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(hostileCost, lightCost)
+	for _, raw := range node.newTransactions(20, newSender, 9, hostileCost) {
+		node.submitTransaction(raw)
+	}
+	node.commitFullBlocks(500*time.Millisecond, 9)
+	node.runFor(blockInterval)
+	users := node.newTransactions(1000, newSender, 1, lightCost)
+	for _, raw := range users {
+		node.submitTransaction(raw)
+	}
+	require.Subset(t, node.runFor(blockInterval)[0], users)
 }
 
 func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
@@ -23,6 +26,19 @@ type modelNode struct {
 	tip        *protocol.SealedPayload
 	nonces     map[uint64]uint64
 	lastSender uint64
+	// readCount counts the accounts that the path has read.
+	readCount int
+}
+
+// countingState counts the reads of a balance.
+type countingState struct {
+	mempooltest.State
+	count *int
+}
+
+func (s countingState) GetBalance(address common.Address) (*uint256.Int, error) {
+	*s.count++
+	return s.State.GetBalance(address)
 }
 
 func newModelNode(t testing.TB, self quorum.ValidatorIndex, edits ...func(*protocol.Genesis)) *modelNode {
@@ -33,7 +49,9 @@ func newModelNode(t testing.TB, self quorum.ValidatorIndex, edits ...func(*proto
 	}
 	n.chain = n.ledger.NewChain()
 	n.startPath(network, self, mempool.Environment{
-		Chain: n.chain, GetState: func(height protocol.Height) (mempool.State, error) { return n.chain.GetState(height), nil },
+		Chain: n.chain, GetState: func(height protocol.Height) (mempool.State, error) {
+			return countingState{n.chain.GetState(height), &n.readCount}, nil
+		},
 		DecodeSubmitted: func(_ mempool.Client, raw []byte, _ int64) (*execution.Transaction, error) {
 			return n.ledger.DecodeTransaction(raw)
 		},

@@ -142,6 +142,29 @@ func TestBlockCountsOnlyIfItAcknowledgesTheStateInWhichTheTransactionIsValid(t *
 	require.Equal(t, relayLeadTime+blockInterval, h.GetWait())
 }
 
+// A version that costs the whole balance lets the leader order the next nonce only after its execution.
+func TestOtherVersionOfANonceRestartsTheWaitsOfItsSender(t *testing.T) {
+	const nonceCount = 10
+	for name, usesOtherVersions := range map[string]bool{"other versions": true, "witnessed versions": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			var specs []spec
+			for nonce := range uint64(nonceCount) {
+				specs = append(specs, spec{Nonce: nonce})
+			}
+			var longestWait time.Duration
+			for nonce, raw := range h.declareLate(specs...) {
+				h.addEmptyBlocks(3)
+				if longestWait = max(longestWait, h.GetWait()); usesOtherVersions {
+					raw = h.ledger.NewTransaction(spec{Nonce: uint64(nonce), Tip: 2 * ordinaryTip})
+				}
+				h.addBlock(raw)
+			}
+			require.Equal(t, usesOtherVersions, longestWait <= leadership.InclusionDeadline, "wait %s", longestWait)
+		})
+	}
+}
+
 func TestLossOfFundsEndsAWait(t *testing.T) {
 	h := newHarness(t)
 	h.declareLate(spec{})
