@@ -33,3 +33,5 @@ A machine without spare CPU time can still refuse transactions for the delay of 
 
 **Tests.** `TestBacklogBehindACostlyLeaderCausesNoRefusals`, `TestEmptyPayloadsBehindACostlyOneCauseNoRefusal`, `TestSlowExecutionOfCostlyPayloadsCountsAgainstTheLeader` and
 `TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted`. A failed scenario test now prints `error_counts` and the seconds with failed transactions.
+
+The rebuilt pool lost these fixes and their tests. [The second fix](draining-backlog-causes-refusals.md) describes what holds now.

@@ -14,4 +14,4 @@ After each block, the pool reads again every account that blocks a late entry. `
 
 ## Remaining
 
-A lying validator that relays more than 1,024 unfunded senders costs the leader 1,024 account reads for each block, and delays the read of another sender by one block for each 1,024.
+A lying validator could make those reads cost 1,024 a block. [They now have a payer](liars-take-the-validation.md).
