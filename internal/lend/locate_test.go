@@ -65,3 +65,41 @@ func TestScanTellsAMovedAndPaidPayoutFromAnOrphanedOne(t *testing.T) {
 	require.NoError(t, checker.CorrectStatuses(t.Context(), checked...))
 	require.Equal(t, []lend.PayoutStatus{lend.PayoutPaid, lend.PayoutUnproven}, []lend.PayoutStatus{checked[0].GetStatus(), checked[1].GetStatus()})
 }
+
+func TestFirstDepositOfARegisteredAccountHasItsOwner(t *testing.T) {
+	f := newFixture(t)
+	scheme, err := f.borrower.GetDepositScheme()
+	require.NoError(t, err)
+	f.requireSuccess(f.borrower.RegisterAccounts(t.Context(), []common.Address{f.borrower.Address()}))
+	transaction := f.External.NewPayment(f.Pin, wire.NewTxOut(coin, scheme.BuildOutputScript(f.borrower.Address())))
+	f.MineBlocks(lend.MinConfirmations, transaction)
+	found, err := locate.FindOutputs(t.Context(), locate.Config{Reader: f.operator.Reader}, locate.Query{Txid: new(transaction.TxHash()), Vout: new(uint32)})
+	require.NoError(t, err)
+	require.Equal(t, &locate.Owner{Account: f.borrower.Address()}, found[0].Owner)
+}
+
+func TestScanFindsTheTheftOfAnUnprovenPayoutAndOfItsPredecessor(t *testing.T) {
+	f := newFixture(t)
+	deposits := f.creditDeposits(coin, coin)
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), deposits.getID(0), payeeScript))
+	f.requireSuccess(f.operator.AddCustodianKey(t.Context(), lendtest.DeriveKeys(1).Set))
+	f.requireSuccess(f.operator.MigrateDeposit(t.Context(), deposits.getID(1), 1200))
+	migration, err := f.operator.GetPaymentTransaction(t.Context(), deposits.getID(1))
+	require.NoError(t, err)
+	successor := wire.OutPoint{Hash: migration.TxHash()}
+	f.requireSuccess(f.borrower.RequestRelease(t.Context(), bitcoin.NewOutputID(successor), payeeScript))
+	f.MineBlocks(lendtest.SpentWindow+1, bitcointest.NewTransaction([]wire.OutPoint{deposits.getOutpoint(0), deposits.getOutpoint(1)}, bitcointest.NewOutput(1)))
+	for _, outpoint := range []wire.OutPoint{deposits.getOutpoint(0), successor} {
+		view, err := f.operator.GetPayout(t.Context(), bitcoin.NewOutputID(outpoint))
+		require.NoError(t, err)
+		require.Equal(t, lend.PayoutUnproven, lend.PayoutStatus(view.Status))
+		waiter := settlement.Waiter{Outpoint: outpoint, Client: f.borrower, Checker: &settlement.Checker{
+			Reader: f.operator.Reader,
+			OpenChain: func(context.Context) (*chainreader.Reader, error) {
+				return readertest.StartReader(t, f.External, f.Pin).Reader, nil
+			},
+		}}
+		_, err = waiter.PollProgress(t.Context())
+		require.ErrorIs(t, err, lend.ErrStolen)
+	}
+}

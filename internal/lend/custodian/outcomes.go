@@ -8,6 +8,7 @@ import (
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -20,6 +21,7 @@ func (c *custodian) recordOutcomes(ctx context.Context, s session) (lastErr erro
 	if s.isPinOnAnotherBranch() {
 		return nil
 	}
+	c.closeStolenSuccessors()
 	var due []*payout
 	for _, p := range c.state.Payouts {
 		height, isSpent := c.state.PaymentHeights[p.OutputID]
@@ -49,6 +51,23 @@ func (c *custodian) recordOutcomes(ctx context.Context, s session) (lastErr erro
 		}
 	}
 	return lastErr
+}
+
+// closeStolenSuccessors treats a theft as the spend of each payout that descends from the stolen deposit by migrations.
+// Their outputs can never exist, so the scan sees no spend of them.
+func (c *custodian) closeStolenSuccessors() {
+	theftHeights := make(map[bitcoin.OutputID]bitcoin.Height)
+	for _, p := range c.state.Payouts {
+		height, isStolen := theftHeights[p.OutputID]
+		if isStolen {
+			c.state.PaymentHeights[p.OutputID] = height
+		} else if checked := c.state.Spends[p.OutputID]; checked != nil && checked.Theft != "" {
+			height, isStolen = checked.Height, true
+		}
+		if isStolen && p.hasTxid() {
+			theftHeights[bitcoin.NewOutputID(wire.OutPoint{Hash: p.Txid})] = height
+		}
+	}
 }
 
 // completeOutcome takes what the contract has just recorded for p, which is zero if the pin shows no outcome.

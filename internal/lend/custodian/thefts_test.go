@@ -167,3 +167,30 @@ func TestEarlierPaymentIsNoTheftAndItsPayoutDelaysNoNewOne(t *testing.T) {
 	require.Len(t, f.custodian.listOpenPayouts(), 1)
 	require.Empty(t, f.custodian.state.Spends)
 }
+
+func TestPayoutsThatDescendFromAStolenDepositAreRecordedAsStolen(t *testing.T) {
+	f := newFixture(t)
+	_, original := f.creditDeposit()
+	outpoints := []wire.OutPoint{original}
+	for index := range 2 {
+		f.requireSuccess(f.operator.AddCustodianKey(t.Context(), lendtest.DeriveKeys(byte(index)).Set))
+		id := bitcoin.NewOutputID(outpoints[index])
+		f.requireSuccess(f.operator.MigrateDeposit(t.Context(), id, 2*migrationFee))
+		migration, err := f.operator.GetPaymentTransaction(t.Context(), id)
+		require.NoError(t, err)
+		outpoints = append(outpoints, wire.OutPoint{Hash: migration.TxHash()})
+	}
+	f.requestRelease(outpoints[2])
+	f.runRounds()
+	fork := f.Pin
+	for range 2 { // The second theft replaces the block of the first.
+		f.MineBranch(fork, int(f.Pin.Ref.Height-fork.Ref.Height)+1, buildTheft(original))
+		f.runRounds()
+		f.runRounds()
+	}
+	require.Empty(t, f.custodian.listOpenPayouts())
+	f.MineBlocks(lendtest.SpentWindow + 1)
+	for _, outpoint := range outpoints {
+		f.requirePayoutStatus(lend.PayoutStolen, outpoint)
+	}
+}

@@ -44,7 +44,7 @@ func (q Query) matchesOutput(outpoint wire.OutPoint, script []byte) bool {
 // Config configures a search.
 type Config struct {
 	Reader *lend.Reader
-	// Accounts lists accounts whose deposit addresses are recognized beside those of the loan book.
+	// Accounts lists accounts whose deposit addresses are recognized beside the registered ones and those of the loan book.
 	Accounts []common.Address
 	// Chain is nil if there is no external peer. Its last BlockCount blocks are scanned.
 	Chain      *chainreader.Reader
@@ -108,9 +108,16 @@ func (s *search) findOwner(ctx context.Context, scriptHash [sha256.Size]byte) (_
 	return s.ownerByScriptHash[scriptHash], err
 }
 
-// readBook adds the account of each position, and calls visit with its deposits.
+// readBook adds the registered accounts and that of each position, and calls visit with its deposits.
 func (s *search) readBook(ctx context.Context, visit func(contracts.DepositView)) error {
 	s.hasReadBook = true
+	registered, err := s.Reader.ListAllRegisteredAccounts(ctx)
+	if err != nil {
+		return err
+	}
+	for _, account := range registered {
+		s.addAccount(account)
+	}
 	return lend.NewBook(nil).VisitPositions(ctx, s.Reader, func(p lend.Position) {
 		s.addAccount(p.Account)
 		for _, deposit := range p.Deposits {

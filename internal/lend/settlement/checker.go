@@ -27,6 +27,8 @@ type Payout struct {
 	order *lend.PayoutOrder
 	// spend is nil until the spending transaction is found.
 	spend *wire.MsgTx
+	// isSpendScanned means that spend is from the external peers, and not from a node.
+	isSpendScanned bool
 	// spentHeight is 0 unless the pin's spent window has the spend.
 	spentHeight bitcoin.Height
 }

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -9,7 +10,9 @@ import (
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -26,6 +29,8 @@ type spendScanner struct {
 	chain  *chainreader.Reader
 	cursor chainreader.Cursor
 	spends map[wire.OutPoint]minedSpend
+	// predecessors maps the output of a migration to its input, for the accounts of the watched payouts.
+	predecessors map[wire.OutPoint]wire.OutPoint
 }
 
 // scanSpends sets the spend of each of payouts that is spent at the pin. It continues the previous scan if that watched all of them.
@@ -54,8 +59,9 @@ func (c *Checker) scanSpends(ctx context.Context, payouts []*Payout) (err error)
 		return fmt.Errorf("the external peers' chain up to block %s lacks the pin at height %d", tip.Ref(), pin.Height)
 	}
 	for _, payout := range payouts {
-		if spend := s.spends[lend.GetOutpoint(payout.Deposit)]; spend.transaction != nil && uint32(spend.height) <= pin.Height {
+		if spend := s.findSpend(lend.GetOutpoint(payout.Deposit)); spend.transaction != nil && uint32(spend.height) <= pin.Height {
 			payout.setSpend(spend.transaction, c.MaxFee)
+			payout.isSpendScanned = true
 		} else if payout.GetStatus() == lend.PayoutSpent {
 			err = fmt.Errorf("the scanned blocks have no spend of %s", lend.GetOutpoint(payout.Deposit))
 		}
@@ -66,16 +72,61 @@ func (c *Checker) scanSpends(ctx context.Context, payouts []*Payout) (err error)
 	return err
 }
 
+// findSpend returns the spend of outpoint, or else a theft of a predecessor, after which outpoint can never exist.
+func (s *spendScanner) findSpend(outpoint wire.OutPoint) minedSpend {
+	spend := s.spends[outpoint]
+	for spend.transaction == nil {
+		predecessor, isSuccessor := s.predecessors[outpoint]
+		if spend = s.spends[predecessor]; !isSuccessor || (spend.transaction != nil && spend.transaction.TxHash() == outpoint.Hash) {
+			return minedSpend{}
+		}
+		outpoint = predecessor
+	}
+	return spend
+}
+
+// readPredecessors sets predecessors. No view returns them, but the txid of a successor commits to its predecessor.
+func (s *spendScanner) readPredecessors(ctx context.Context, reader *lend.Reader, payouts []*Payout) error {
+	isNeeded := make(map[common.Address]bool)
+	for _, payout := range payouts {
+		if payout.hasFixedPayment() {
+			isNeeded[payout.Deposit.Account] = true
+		}
+	}
+	if s.predecessors = make(map[wire.OutPoint]wire.OutPoint); len(isNeeded) == 0 {
+		return nil
+	}
+	var migrations []contracts.PayoutView
+	if err := reader.VisitPayouts(ctx, 0, func(_ uint64, view contracts.PayoutView) {
+		if isNeeded[view.Deposit.Account] && lend.DepositState(view.Deposit.State) == lend.DepositMigrated {
+			migrations = append(migrations, view)
+		}
+	}); err != nil {
+		return err
+	}
+	for _, migration := range migrations {
+		successor, err := reader.GetSuccessor(ctx, migration)
+		if err != nil {
+			return err
+		}
+		s.predecessors[successor] = lend.GetOutpoint(migration.Deposit)
+	}
+	return nil
+}
+
 func (s *spendScanner) isUnwatched(payout *Payout) bool {
 	_, isWatched := s.spends[lend.GetOutpoint(payout.Deposit)]
 	return !isWatched
 }
 
-// restartScan sets the cursor below the lowest block that can spend one of payouts. That is the reported block of
-// the spend, or else the output's block, or for an orphaned block the lowest fork point since the payout's creation.
+// restartScan sets the cursor below the lowest block that can spend one of payouts. That is the reported block of the spend,
+// or else the block that the contract recorded, or if that is orphaned the lowest fork point since the payout's creation.
 func (s *spendScanner) restartScan(ctx context.Context, snapshot *lend.Reader, payouts []*Payout) error {
 	start, err := s.chain.WaitForHeaders(ctx)
 	if err != nil {
+		return err
+	}
+	if err := s.readPredecessors(ctx, snapshot, payouts); err != nil {
 		return err
 	}
 	spends, outputBlocks := make(map[wire.OutPoint]minedSpend), make(map[chainhash.Hash]bool)
@@ -84,18 +135,21 @@ func (s *spendScanner) restartScan(ctx context.Context, snapshot *lend.Reader, p
 		if index%lend.PayoutPageLength == lend.PayoutPageLength-1 {
 			snapshot = snapshot.NewSnapshot()
 		}
-		spends[lend.GetOutpoint(payout.Deposit)] = minedSpend{}
-		switch {
-		case payout.spentHeight > 0:
+		for outpoint, exists := lend.GetOutpoint(payout.Deposit), true; exists; outpoint, exists = s.predecessors[outpoint] {
+			spends[outpoint] = minedSpend{}
+		}
+		if payout.spentHeight > 0 {
 			maxStartHeight = min(maxStartHeight, payout.spentHeight-1)
-		case payout.GetStatus().HasOrphanedBlock():
-			firstLocalHeight = min(firstLocalHeight, payout.LocalHeight)
-		default:
-			hash, err := snapshot.GetPayoutBlockHash(ctx, payout.Deposit.OutputId)
-			if err != nil {
-				return err
-			}
+			continue
+		}
+		hash, hashErr := snapshot.GetPayoutBlockHash(ctx, payout.Deposit.OutputId)
+		isPinned, pinErr := snapshot.IsPayoutBlockPinned(ctx, payout.Deposit.OutputId)
+		if err := cmp.Or(hashErr, pinErr); err != nil {
+			return err
+		} else if isPinned {
 			outputBlocks[bitcoin.FromDisplayOrder(hash)] = true
+		} else {
+			firstLocalHeight = min(firstLocalHeight, payout.LocalHeight)
 		}
 	}
 	forkHeight, err := snapshot.FindLowestFork(ctx, firstLocalHeight)

@@ -107,8 +107,7 @@ func (w *Waiter) verifyOutcome(ctx context.Context, reported *Payout) (string, e
 	case reported.spend == nil:
 		return unverifiedText, nil
 	}
-	outpoint := lend.GetOutpoint(verified.Deposit)
-	isMined := w.scanner.spends[outpoint].transaction == reported.spend
+	outpoint, isMined := lend.GetOutpoint(verified.Deposit), reported.isSpendScanned
 	if !isMined {
 		confirmations, err := reader.GetConfirmations(ctx, reported.spend.TxHash())
 		if err != nil {
