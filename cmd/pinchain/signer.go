@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/client"
@@ -19,6 +20,7 @@ type signerFlags struct {
 	serviceFlags
 	keyPath, keyCommand, publicKey string
 	listenAddress, dailyLimit      string
+	custodians                     []string
 }
 
 func newSignerCommand() *cobra.Command {
@@ -36,6 +38,7 @@ func newSignerCommand() *cobra.Command {
 	flags.StringVar(&f.publicKey, "public-key", "", "hex public key of --key-command")
 	flags.StringVar(&f.listenAddress, "listen", "127.0.0.1:8560", "host:port that serves the custodian, /healthz and /metrics")
 	flags.StringVar(&f.dailyLimit, "daily-limit", "", "coins that the signed payments of any 24 hours may take out of custody")
+	flags.StringSliceVar(&f.custodians, "custodian", nil, "account of a custodian's first --key-file, whose requests are served; repeatable; required unless --listen is a loopback address")
 	requireFlags(command, "data-dir", "daily-limit")
 	command.MarkFlagsOneRequired("key-file", "key-command")
 	command.MarkFlagsMutuallyExclusive("key-file", "key-command")
@@ -49,6 +52,14 @@ func (f *signerFlags) runSigner(command *cobra.Command) error {
 		return fmt.Errorf("--daily-limit: %w", err)
 	} else if !limit.IsInt64() {
 		return fmt.Errorf("--daily-limit is %s coins, expected less than 2^63 satoshis", f.dailyLimit)
+	}
+	var custodians []common.Address
+	for _, text := range f.custodians {
+		account, err := lend.ParseAddress(text)
+		if err != nil {
+			return fmt.Errorf("--custodian: %w", err)
+		}
+		custodians = append(custodians, account)
 	}
 	key, err := f.openKeyStore()
 	if err != nil {
@@ -68,7 +79,7 @@ func (f *signerFlags) runSigner(command *cobra.Command) error {
 	dialNode := func(ctx context.Context, url string) (signer.Node, error) {
 		return client.DialWithVerifier(ctx, url, verifierByURL[url])
 	}
-	return signer.Run(command.Context(), signer.Config{Config: config, Dial: dialNode, Key: key, DailyLimit: limit.Uint64()}, listener)
+	return signer.Run(command.Context(), signer.Config{Config: config, Dial: dialNode, Key: key, DailyLimit: limit.Uint64(), Custodians: custodians}, listener)
 }
 
 func (f *signerFlags) openKeyStore() (keystore.Store, error) {

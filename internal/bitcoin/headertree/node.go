@@ -1,6 +1,8 @@
 package headertree
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -52,6 +54,9 @@ func (n *Node) Height() bitcoin.Height { return n.ref.Height }
 
 // Header returns the header of n.
 func (n *Node) Header() wire.BlockHeader { return n.header }
+
+// ComputeMedianTime returns the median timestamp of n and its last 10 ancestors (BIP 113), which no single miner controls.
+func (n *Node) ComputeMedianTime() time.Time { return blockchain.CalcPastMedianTime(headerContext{n}) }
 
 // Parent returns the parent of n, or nil for the genesis node.
 func (n *Node) Parent() *Node { return n.parent }

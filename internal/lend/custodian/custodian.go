@@ -10,7 +10,7 @@
 //     scanned chain has no spend of its output.
 //   - Every spend of a deposit that it knows is checked by lend.CheckSpend, with terms from a verified receipt.
 //   - The state file is a cache. If it is lost, all but the children is recomputed from the external
-//     chain and the nodes. Only Config.TrustedBlock and the hash logs, never a node's claim, replace pruned headers.
+//     chain and the nodes. Package finality decides what replaces pruned headers.
 package custodian
 
 import (
@@ -133,6 +133,9 @@ type nodeProgress struct {
 	listedHeights map[bitcoin.OutputID]bitcoin.Height
 	// waitHeights holds the external height since which each open payout waits.
 	waitHeights map[bitcoin.OutputID]bitcoin.Height
+	// headTimestamp is that of the node's last block, which the custodian first read at headReadTime.
+	headTimestamp uint64
+	headReadTime  time.Time
 }
 
 // Run serves until ctx ends. It returns an error only for a bad Config or a local failure.
@@ -219,12 +222,10 @@ type session struct {
 	node Node
 	lend *lend.Client
 	// pin is read before newPayouts, which start at firstNewIndex and follow the payouts that were announced before this round.
-	pin contracts.IExternalChainPin
-	// pinRequestTime precedes the node's answer with pin.
-	pinRequestTime time.Time
-	newPayouts     []contracts.PayoutView
-	firstNewIndex  int
-	tip            *headertree.Node
+	pin           contracts.IExternalChainPin
+	newPayouts    []contracts.PayoutView
+	firstNewIndex int
+	tip           *headertree.Node
 	// failedSigningTimes holds the duration of the failed requests for the signatures of each key version.
 	failedSigningTimes map[uint8]time.Duration
 }
@@ -241,6 +242,7 @@ func (c *custodian) scanChain(ctx context.Context) *headertree.Node {
 	reportOutcome("scan the external chain", err)
 	c.status.scanTime = time.Now()
 	if tip != nil && tip.Height() != c.status.externalHeight {
+		c.feeLedger.SetChainTime(tip.ComputeMedianTime())
 		c.status.externalHeight, c.status.tipTime = tip.Height(), c.status.scanTime
 	}
 	return tip

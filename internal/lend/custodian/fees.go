@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -186,7 +185,7 @@ func (c *custodian) raiseFee(ctx context.Context, s session, r *feeRound, index 
 		p.Relay.ChildHeight = height + bitcoin.Height(childIntervalBlocks*(p.Relay.ChildCount+1))
 		return nil
 	}
-	if p.Relay.err = c.feeLedger.Charge(time.Now(), p.Txid, uint64(fee)); p.Relay.err != nil {
+	if p.Relay.err = c.feeLedger.Charge(p.Account, p.Txid, uint64(fee)); p.Relay.err != nil {
 		return nil
 	}
 	if isFree {

@@ -132,7 +132,7 @@ func TestPaymentWaitsForAFreeCoinAndSaysSo(t *testing.T) {
 
 func TestDailyFeeLimitOutlastsTheStateFile(t *testing.T) {
 	f := newFixture(t)
-	f.config.Fees.DailyLimit = firstChildFee
+	f.config.Fees.DailyLimit = firstChildFee * 3 / 2
 	f.restartCustodian()
 	f.fundWallet()
 	f.fundWallet()

@@ -19,15 +19,12 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 )
 
-// listProblemNames omits the stale pin: the test chain's time is not the clock's.
-// It assumes that the rounds during delay saw no change.
+// listProblemNames assumes that the rounds during delay saw no change.
 func (f *fixture) listProblemNames(delay time.Duration) (names []string) {
 	later := *f.custodian.publishedStatus.Load()
 	later.scanTime, later.publishTime = later.scanTime.Add(delay), later.publishTime.Add(delay)
 	for _, found := range later.listProblems(time.Now().Add(delay)) {
-		if found.name != "stale pin" {
-			names = append(names, found.name)
-		}
+		names = append(names, found.name)
 	}
 	return names
 }
@@ -61,6 +58,22 @@ func TestPayoutThatIsNeverAnchoredBecomesOverdue(t *testing.T) {
 	f.MineBlocks(lend.OverdueBlocks)
 	f.runRounds()
 	require.Contains(t, f.listProblemNames(0), "overdue payouts")
+}
+
+func TestAgeOfThePinIsMeasuredWithTheChainsTime(t *testing.T) {
+	f := newFixture(t) // The test chain's time is years behind the system clock.
+	f.runRounds()
+	require.NotContains(t, f.listProblemNames(0), "stale pin")
+	maxAge := f.custodian.status.contract.maxPinAge
+	f.custodian.progressByURL["honest"].headReadTime = time.Now().Add(-maxAge - time.Second)
+	f.runRounds()
+	require.Contains(t, f.listProblemNames(0), "stale pin", "the node has had no new block")
+	f.MineBlocks(1)
+	f.runRounds()
+	require.NotContains(t, f.listProblemNames(0), "stale pin")
+	f.AdvanceTime(maxAge + 2*time.Second)
+	f.runRounds()
+	require.Contains(t, f.listProblemNames(0), "stale pin")
 }
 
 // drainedNode reports a balance of 1 wei.

@@ -74,7 +74,7 @@ func (c *custodian) setPayout(index int, order lend.PayoutOrder) {
 		c.state.Payouts[index] = p
 	}
 	paymentFloor := genesisHeight
-	if localHeight := protocol.Height(order.LocalHeight); localHeight > c.TrustedBlock.Height {
+	if localHeight := protocol.Height(order.LocalHeight); localHeight > c.tracker.TrustedBlock.Height {
 		covering, isAnchored := c.tracker.FindFirstAnchor(localHeight)
 		if !isAnchored {
 			return
@@ -125,6 +125,9 @@ func (c *custodian) announcePage(ctx context.Context, s session, startIndex int)
 			c.setPayout(index, order)
 		}
 		if p := c.state.Payouts[index]; p.Payment == nil || (p.Payment.Announcement == replaced && !p.isSigned()) {
+			if p.Payment != nil {
+				p.EarlierAnnouncement = p.getSuperfinalAnnouncement()
+			}
 			p.Payment, p.AnnouncementBlock, p.AnnouncedHeight = &payment, verify.GetReceiptBlock(receipt), c.state.Cursor.Height
 			p.IsSuperfinal, p.unprovableHeight = false, 0
 		}
@@ -164,7 +167,7 @@ func (c *custodian) verifyAnnouncements(ctx context.Context, s session) (lastErr
 		}
 		block := p.AnnouncementBlock
 		// The anchors would have reached a true block, and none below the trusted block is accepted.
-		isSkipped := superfinal.ExternalHeight > p.AnnouncedHeight+lend.OverdueBlocks || block.Height < c.TrustedBlock.Height
+		isSkipped := superfinal.ExternalHeight > p.AnnouncedHeight+lend.OverdueBlocks || block.Height < c.tracker.TrustedBlock.Height
 		if block.Height > superfinal.Height && !isSkipped {
 			continue
 		}
@@ -184,8 +187,8 @@ func (c *custodian) verifyAnnouncements(ctx context.Context, s session) (lastErr
 	return lastErr
 }
 
-// renewAnnouncement replaces the announcement of the payout at index once it has been unprovable for a whole external block.
-// A new one delays the payment until it is superfinal, so one lying node or signer must not cause it before the others have answered.
+// renewAnnouncement announces the payout at index again once its announcement has been unprovable for a whole external block.
+// The wait lets the other nodes and signers answer first.
 func (c *custodian) renewAnnouncement(ctx context.Context, s session, index int) error {
 	p := c.state.Payouts[index]
 	if p.unprovableHeight == 0 {

@@ -33,6 +33,8 @@ type payout struct {
 	// AnnouncementBlock has Payment.Announcement. IsSuperfinal is set once the custodian's own scan has shown that for it.
 	AnnouncementBlock protocol.Checkpoint
 	IsSuperfinal      bool
+	// EarlierAnnouncement is zero, or the last superfinal announcement of Payment that a new one has replaced.
+	EarlierAnnouncement common.Hash
 	// AnnouncedHeight is the scanned external height at the announcement.
 	AnnouncedHeight bitcoin.Height
 	Relay           relay
@@ -61,6 +63,14 @@ type attempts struct {
 }
 
 func (p *payout) hasTxid() bool { return p.Txid != chainhash.Hash{} }
+
+// getSuperfinalAnnouncement returns the newest one, or zero if there is none.
+func (p *payout) getSuperfinalAnnouncement() common.Hash {
+	if p.IsSuperfinal {
+		return p.Payment.Announcement
+	}
+	return p.EarlierAnnouncement
+}
 
 func (p *payout) isSigned() bool { return p.Payment != nil && p.Payment.Transaction.HasWitness() }
 
@@ -143,7 +153,7 @@ func (c *custodian) attemptPayment(ctx context.Context, s session, index int) er
 	} else if p.Payment != nil && !p.isSigned() && p.signing.isSuspended(s.failedSigningTimes[p.Payment.KeyVersion]) {
 		return p.signing.err
 	}
-	isWaiting := p.Payment != nil && !p.IsSuperfinal
+	isWaiting := p.Payment != nil && p.getSuperfinalAnnouncement() == common.Hash{}
 	if isWaiting && p.RescanHeight == 0 {
 		return nil
 	}

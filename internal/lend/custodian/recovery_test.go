@@ -263,3 +263,53 @@ func TestClaimOfPruningCausesNoPaymentForASecondHistory(t *testing.T) {
 	}
 	require.True(t, client.IsPruned(f.custodian.status.failures["resolve anchors"].lastErr))
 }
+
+// skipPrunedGap lets the node prune the headers after the custodian's last anchor, and then anchors enough blocks for a resumption.
+func (f *fixture) skipPrunedGap() {
+	f.AnchorHead()
+	f.runRounds()
+	f.AnchorHead()
+	f.PruneHistory()
+	for range 5 {
+		f.AnchorHead()
+	}
+}
+
+func TestServicesResumeAfterALongAbsenceBesidePrunedNodes(t *testing.T) {
+	f := newFixture(t)
+	f.addQuorum()
+	f.startSigners(f.Node, quorumKeys.Signers[:2]...)
+	_, outpoint := f.creditDeposit()
+	f.nodeByURL["second"], f.config.RPCURLs = f.Node, []string{"honest", "second"}
+	f.restartWithState()
+	f.skipPrunedGap()
+	f.requestRelease(outpoint)
+	f.anchorAnnouncements()
+	f.requirePayment(outpoint)
+}
+
+func TestNoResumptionWithoutEveryNodeOrBesideASecondHistory(t *testing.T) {
+	t.Parallel()
+	for name, addFault := range map[string]func(*fixture){
+		"node without the recent headers": func(f *fixture) {
+			f.nodeByURL["other"], f.config.RPCURLs = secondHistoryNode{Node: f.Node}, []string{"honest", "other"}
+			f.restartWithState()
+		},
+		"recent anchor of a second history": func(f *fixture) {
+			forged := protocol.Checkpoint{Height: f.GetHeadPayload().Height - 1, BlockHash: common.MaxHash}
+			script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: forged, Certificate: f.SignCertificate(forged.Statement(), len(f.Signers))})
+			f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.skipPrunedGap()
+			addFault(f)
+			for range 2 {
+				f.runRounds()
+			}
+			require.Zero(t, f.custodian.tracker.TrustedBlock)
+			require.ErrorContains(t, f.custodian.status.failures["resolve anchors"].lastErr, "cannot resume at a recent anchor")
+		})
+	}
+}

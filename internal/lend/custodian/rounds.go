@@ -111,7 +111,7 @@ func (r *round) listSteps(ctx context.Context) []func() {
 		}
 	}
 	return []func(){
-		requireScan(newStep("resolve anchors", func(ctx context.Context, s session) error { return r.tracker.AdvanceAnchors(ctx, s.node) })),
+		requireScan(newStep("resolve anchors", func(ctx context.Context, s session) error { return r.tracker.AdvanceAnchors(ctx, s.url, s.node) })),
 		requireScan(newStep(announcementTask, r.announceNewPayouts)),
 		requireScan(newStep("verify announcements", r.verifyAnnouncements)),
 		requireScan(func() {
@@ -147,7 +147,7 @@ func (r *round) connectNode(ctx context.Context, _ session) (err error) {
 
 func (r *round) listPayouts(ctx context.Context, _ session) (err error) {
 	s := &r.session
-	s.pinRequestTime, s.firstNewIndex = time.Now(), len(r.state.Payouts)
+	s.firstNewIndex = len(r.state.Payouts)
 	if s.pin, err = s.lend.GetPin(ctx); err == nil {
 		s.newPayouts, err = r.listNewPayouts(ctx, *s)
 	}

@@ -1,6 +1,7 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/keystore"
@@ -22,6 +25,9 @@ type signing struct {
 	signatures lend.Signatures
 	// answeredURLs lists the signers that have supplied one of signatures.
 	answeredURLs []string
+	// announcementByURL holds the announcement about which each signer is asked, until that signer cannot prove it.
+	// So a new announcement for one signer never restarts the wait of another.
+	announcementByURL map[string]common.Hash
 	// err is the result of the last attempt. resumeTime is zero unless a key store timed out.
 	err                     error
 	failureTime, resumeTime time.Time
@@ -68,7 +74,7 @@ func (c *custodian) signPayment(ctx context.Context, s session, index int) error
 		return err
 	}
 	if p.signing.signatures == nil {
-		p.signing.signatures = make(lend.Signatures)
+		p.signing.signatures, p.signing.announcementByURL = make(lend.Signatures), make(map[string]common.Hash)
 	}
 	if store, isLocal := c.singleKeys[p.Payment.KeyVersion]; isLocal {
 		err = c.useKeyStore(ctx, s, p, spend, store)
@@ -77,12 +83,12 @@ func (c *custodian) signPayment(ctx context.Context, s session, index int) error
 	}
 	signed, quorumErr := spend.Finalize(p.signing.signatures)
 	if quorumErr == nil {
-		p.Payment.Transaction, p.signing = signed, signing{}
+		p.Payment.Transaction, p.signing, p.IsSuperfinal = signed, signing{}, true // A newer announcement no longer matters.
 		return nil
 	}
 	p.signing.err, p.signing.failureTime = signerError{errors.Join(quorumErr, err)}, time.Now()
 	s.failedSigningTimes[p.Payment.KeyVersion] += time.Since(startTime)
-	if errors.Is(err, signer.ErrUnprovable) {
+	if errors.Is(err, signer.ErrUnprovable) && p.IsSuperfinal {
 		return errors.Join(p.signing.err, c.renewAnnouncement(ctx, s, index))
 	}
 	return p.signing.err
@@ -115,10 +121,13 @@ func (c *custodian) askSigners(ctx context.Context, p *payout, spend lend.Spend)
 		err       error
 	}
 	urls := slices.DeleteFunc(slices.Clone(c.SignerURLs), func(url string) bool { return slices.Contains(p.signing.answeredURLs, url) })
-	answers, request := make(chan answer, len(urls)), signer.Request{Announcement: p.Payment.Announcement, Index: p.Payment.Index}
+	answers, newest := make(chan answer, len(urls)), p.getSuperfinalAnnouncement()
+	credentials := signer.Credentials{Key: crypto.ToECDSAUnsafe(c.Key.Serialize()), ExternalHeight: c.state.Cursor.Height}
 	for _, url := range urls {
+		request := signer.Request{Announcement: cmp.Or(p.signing.announcementByURL[url], newest), Index: p.Payment.Index}
+		p.signing.announcementByURL[url] = request.Announcement
 		go func() {
-			key, signature, err := signer.RequestSignature(ctx, url, request)
+			key, signature, err := signer.RequestSignature(ctx, url, request, credentials)
 			answers <- answer{url, key, signature, err}
 		}()
 	}
@@ -126,6 +135,9 @@ func (c *custodian) askSigners(ctx context.Context, p *payout, spend lend.Spend)
 		received := <-answers
 		if received.err == nil {
 			received.err = spend.AddSignature(p.signing.signatures, received.key, received.signature)
+		}
+		if errors.Is(received.err, signer.ErrUnprovable) {
+			delete(p.signing.announcementByURL, received.url)
 		}
 		if received.err != nil {
 			err = errors.Join(err, fmt.Errorf("signer %s: %w", received.url, received.err))

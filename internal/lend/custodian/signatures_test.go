@@ -46,7 +46,7 @@ func (f *fixture) startSigners(node signer.Node, keys ...*btcec.PrivateKey) {
 		chain, config := readertest.StartReader(f.t, f.External, f.Pin), f.newServiceConfig(f.config.Deployment)
 		config.Chain, f.signerChains = chain.Reader, append(f.signerChains, chain)
 		dialNode := func(context.Context, string) (signer.Node, error) { return node, nil }
-		service, err := signer.New(signer.Config{Config: config, Dial: dialNode, Key: keystore.NewMemoryStore(key), DailyLimit: coin})
+		service, err := signer.New(signer.Config{Config: config, Dial: dialNode, Key: keystore.NewMemoryStore(key), DailyLimit: 2 * coin, Custodians: []common.Address{crypto.PubkeyToAddress(f.config.Key.ToECDSA().PublicKey)}})
 		require.NoError(f.t, err)
 		f.serveSigner(service.NewServer().Handler)
 	}
@@ -131,5 +131,29 @@ func TestPaymentIsAnnouncedAgainIfTheSignersCannotProveItsReceipt(t *testing.T) 
 	f.AnchorHead()
 	f.startSigners(uncertifiedNode{f.Node, uint64(f.GetHeadPayload().Height)}, quorumKeys.Signers[:2]...)
 	f.renewAnnouncements()
+	f.requirePayment(outpoint)
+}
+
+func TestSignerThatProvesNothingDoesNotRestartTheWaitOfALaggingOne(t *testing.T) {
+	f := newFixture(t)
+	f.addQuorum()
+	f.serveSigner(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusGone) }))
+	f.startSigners(f.Node, quorumKeys.Signers[:2]...)
+	laggingChain := f.signerChains[1]
+	f.signerChains = f.signerChains[:1]
+	_, outpoint := f.releaseDeposit()
+	f.AnchorHead()
+	firstTip, firstAnnouncement := f.External.MineEmptyBlocks(f.Pin, int(f.Network.External.PinLag)), f.custodian.state.Payouts[0].Payment.Announcement
+	for range 3 {
+		require.Empty(t, f.runRounds())
+		f.MineBlocks(1)
+	}
+	f.AnchorHead()
+	for range 3 { // The second announcement is superfinal, and a third one follows.
+		require.Empty(t, f.runRounds())
+		f.MineBlocks(1)
+	}
+	require.NotEqual(t, firstAnnouncement, f.custodian.state.Payouts[0].EarlierAnnouncement)
+	laggingChain.SetTip(firstTip)
 	f.requirePayment(outpoint)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -122,7 +123,7 @@ func (c *custodian) publishStatus() {
 	published := c.status
 	published.failures, published.thefts, published.publishTime = maps.Clone(published.failures), c.listThefts(), time.Now()
 	published.backfillAccountCount = len(c.state.Searches)
-	published.walletValue, published.dailyFees = c.sumWalletCoins(), c.feeLedger.SumCharges(time.Now())
+	published.walletValue, published.dailyFees = c.sumWalletCoins(), c.feeLedger.SumCharges()
 	// A task has failed at every node only after a round with each.
 	maps.DeleteFunc(published.failures, func(_ string, failure taskFailure) bool { return c.roundCount-failure.startRound+1 < len(c.RPCURLs) })
 	c.publishedStatus.Store(&published)
@@ -131,30 +132,39 @@ func (c *custodian) publishStatus() {
 	}
 }
 
+// readContractStatus measures the pin's age as the chain's time since the pin moved, plus the monotonic time for which
+// the node has had no newer block.
 func (c *custodian) readContractStatus(ctx context.Context, s session) error {
-	price, err := s.lend.GetPrice(ctx)
+	header, err := s.node.HeaderByNumber(ctx, nil)
 	if err != nil {
 		return err
 	}
-	parameters, err := s.lend.GetParameters(ctx)
-	if err != nil {
+	if header.Time != s.headTimestamp {
+		s.headTimestamp, s.headReadTime = header.Time, time.Now()
+	}
+	read := &contractStatus{pinAge: time.Since(s.headReadTime)}
+	var reads errgroup.Group
+	reads.Go(func() error {
+		pin, err := s.lend.GetPin(ctx)
+		read.pinAge += time.Duration(header.Time-min(header.Time, pin.MovedAt)) * time.Second
 		return err
-	}
-	read := &contractStatus{
-		price: price.Price, priceTime: time.Now().Add(-time.Duration(price.Age) * time.Second), pinAge: s.pinRequestTime.Sub(time.Unix(int64(s.pin.MovedAt), 0)),
-		maxPriceAge: time.Duration(parameters.MaxPriceAge) * time.Second, maxPinAge: time.Duration(parameters.MaxPinAge) * time.Second,
-	}
-	if read.version, err = s.lend.GetVersion(ctx); err != nil {
+	})
+	reads.Go(func() error {
+		price, err := s.lend.GetPrice(ctx)
+		read.price, read.priceTime = price.Price, time.Now().Add(-time.Duration(price.Age)*time.Second)
 		return err
-	}
-	if read.pool, err = s.lend.GetBalance(ctx, c.Deployment.Lend); err != nil {
+	})
+	reads.Go(func() error {
+		parameters, err := s.lend.GetParameters(ctx)
+		read.maxPriceAge, read.maxPinAge = time.Duration(parameters.MaxPriceAge)*time.Second, time.Duration(parameters.MaxPinAge)*time.Second
+		return err
+	})
+	reads.Go(func() (err error) { read.version, err = s.lend.GetVersion(ctx); return err })
+	reads.Go(func() (err error) { read.pool, err = s.lend.GetBalance(ctx, c.Deployment.Lend); return err })
+	if err := reads.Wait(); err != nil {
 		return err
 	}
 	if read.gasBalance, err = s.node.BalanceAt(ctx, s.lend.Address(), nil); err != nil {
-		return err
-	}
-	header, err := s.node.HeaderByNumber(ctx, nil)
-	if err != nil {
 		return err
 	}
 	tip, err := s.node.SuggestGasTipCap(ctx)

@@ -54,6 +54,8 @@ type Tracker struct {
 	formerHashLogs []verify.HashLog
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
 	trustedCheckpoint []byte
+	// linkedBlocksByURL holds the last result of linkRecentAnchors at each node, while the first pending anchor is unresolved.
+	linkedBlocksByURL map[string][]protocol.Checkpoint
 }
 
 // NewTracker returns a Tracker that continues from anchors, and updates it.
@@ -62,7 +64,7 @@ func NewTracker(config Config, anchors *verify.State) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{Verifier: verifier, config: config}
+	t := &Tracker{Verifier: verifier, config: config, linkedBlocksByURL: make(map[string][]protocol.Checkpoint)}
 	t.TrustedBlock = config.TrustedBlock
 	for _, url := range config.RPCURLs {
 		t.HashLogs = append(t.HashLogs, t.GetHashLog(url))
@@ -81,12 +83,19 @@ func (t *Tracker) GetHashLog(url string) verify.HashLog {
 	return verify.HashLog(filepath.Join(t.config.Directory, fmt.Sprintf("%s%.16x", hashLogPrefix, crypto.Keccak256([]byte(url)))))
 }
 
-// AdvanceAnchors resolves the deep anchors with the headers of node, and trusts the epoch that they establish.
-func (t *Tracker) AdvanceAnchors(ctx context.Context, node verify.HeaderSource) error {
+// AdvanceAnchors resolves the deep anchors with the headers of the node at url, and trusts the epoch that they establish.
+func (t *Tracker) AdvanceAnchors(ctx context.Context, url string, node verify.HeaderSource) error {
 	knownCount := len(t.Conflicts)
 	err := t.ResolveAnchors(ctx, node)
 	if client.IsPruned(err) {
-		err = fmt.Errorf("%w; add such a node with --rpc, or name a recent block with --trusted-block", err)
+		if resumeErr := t.resumeAfterGap(ctx, url, node); resumeErr != nil {
+			err = fmt.Errorf("%w; add such a node with --rpc, or name a recent block with --trusted-block; it cannot resume at a recent anchor: %w", err, resumeErr)
+		} else {
+			err = nil
+		}
+	}
+	if err == nil {
+		clear(t.linkedBlocksByURL)
 	}
 	if checkpoint := t.EncodeCheckpoint(); !bytes.Equal(checkpoint, t.trustedCheckpoint) {
 		t.trustedCheckpoint, err = checkpoint, errors.Join(err, t.config.TrustCheckpoint(checkpoint))

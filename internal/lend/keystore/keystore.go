@@ -71,7 +71,8 @@ func NewCommandStore(publicKey *btcec.PublicKey, shellCommand string) Store {
 		// A timeout kills the process group, which includes the shell's children.
 		command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, time.Second
 		command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-		if err := command.Run(); err != nil {
+		// ErrWaitDelay follows only a successful exit that leaves a process, such as an agent, with one of the pipes.
+		if err := command.Run(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
 			return nil, fmt.Errorf("the key store failed: %w; its standard error is %.500q", errors.Join(err, ctx.Err()), bytes.TrimSpace(diagnostics))
 		}
 		return ReadPSBT(bytes.NewReader(reply))

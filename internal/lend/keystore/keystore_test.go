@@ -57,7 +57,7 @@ func TestCommandStoreMayReplyWithAPartialOrFinalPSBT(t *testing.T) {
 	expected, err := signExample(t.Context(), NewMemoryStore(signerKey))
 	require.NoError(t, err)
 	partial, final := encodeSignedExample(t)
-	for _, shellCommand := range []string{"echo " + partial, "printf ' %s\\r\\n' " + final, "echo " + partial + " | fold -w 76"} {
+	for _, shellCommand := range []string{"echo " + partial, "printf ' %s\\r\\n' " + final, "echo " + partial + " | fold -w 76", "sleep 2 >/dev/null & echo " + partial} {
 		signature, err := signExample(t.Context(), NewCommandStore(signerPublicKey, shellCommand))
 		require.NoError(t, err)
 		require.Equal(t, expected, signature)

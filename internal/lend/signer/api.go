@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/pinchain/pinchain/internal/lend/service"
+	"github.com/pinchain/pinchain/internal/platform/httptransport"
 )
 
 const (
@@ -23,9 +24,14 @@ const (
 	requestTimeout = 20 * time.Second
 	// maxBodyBytes bounds a request, a reply and the text of a refusal.
 	maxBodyBytes = 2048
+	// maxAnonymousConnections bounds the connections that have sent no authorized request.
+	maxAnonymousConnections = 256
 )
 
-// Request is the JSON body of POST /v1/sign. Anyone may send one, because it cannot choose what is signed.
+// httpClient follows no redirect, because a signer must not send the custodian to another host.
+var httpClient = httptransport.NewClient(httptransport.New())
+
+// Request is the JSON body of POST /v1/sign.
 type Request struct {
 	// Announcement is the hash of a local transaction that called the contract's announcePayments.
 	Announcement common.Hash `json:"announcement"`
@@ -33,7 +39,8 @@ type Request struct {
 	Index uint64 `json:"index"`
 }
 
-// reply is the JSON body of a success. A refusal is a text, with status 400 for an invalid request, 410 for ErrUnprovable, and otherwise 503.
+// reply is the JSON body of a success. A refusal is a text, with status 400 for an invalid request, 403 for an unauthorized one,
+// 410 for ErrUnprovable, and otherwise 503.
 type reply struct {
 	PublicKey hexutil.Bytes `json:"public_key"`
 	Signature hexutil.Bytes `json:"signature"`
@@ -42,19 +49,32 @@ type reply struct {
 // NewServer serves the requests to sign, /healthz and /metrics.
 func (s *Service) NewServer() *http.Server {
 	pages := service.NewMonitoringPages(metricPrefix, s.getReport)
-	pages.HandleFunc("POST "+signPath, s.serveRequest)
-	return &http.Server{Handler: pages, ReadTimeout: 2 * requestTimeout, WriteTimeout: 2 * requestTimeout}
+	server := &http.Server{Handler: pages, ReadTimeout: 2 * requestTimeout, WriteTimeout: 2 * requestTimeout}
+	exemptConnection := limitAnonymousConnections(server, maxAnonymousConnections)
+	pages.HandleFunc("POST "+signPath, func(writer http.ResponseWriter, httpRequest *http.Request) {
+		body, err := io.ReadAll(http.MaxBytesReader(writer, httpRequest.Body, maxBodyBytes))
+		if err != nil {
+			http.Error(writer, fmt.Sprintf("expected a body of at most %d bytes: %v", maxBodyBytes, err), http.StatusBadRequest)
+		} else if err := s.checkAuthorization(httpRequest.Header.Get(authorizationHeader), body); err != nil {
+			s.refusalCount.Add(1)
+			http.Error(writer, err.Error(), http.StatusForbidden)
+		} else {
+			exemptConnection(httpRequest)
+			s.serveRequest(httpRequest.Context(), writer, body)
+		}
+	})
+	return server
 }
 
-func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Request) {
+func (s *Service) serveRequest(ctx context.Context, writer http.ResponseWriter, body []byte) {
 	var request Request
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, httpRequest.Body, maxBodyBytes))
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&request); err != nil {
 		http.Error(writer, fmt.Sprintf(`expected {"announcement": HASH, "index": NUMBER}: %v`, err), http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithTimeout(httpRequest.Context(), requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	switch signature, err := s.SignPayment(ctx, request); {
 	case err == nil:
@@ -70,7 +90,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 }
 
 // RequestSignature asks the signer at url. The caller must verify the result.
-func RequestSignature(ctx context.Context, url string, request Request) (*btcec.PublicKey, []byte, error) {
+func RequestSignature(ctx context.Context, url string, request Request, credentials Credentials) (*btcec.PublicKey, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, err := json.Marshal(request)
@@ -81,8 +101,12 @@ func RequestSignature(ctx context.Context, url string, request Request) (*btcec.
 	if err != nil {
 		return nil, nil, err
 	}
-	// A signer must not send the custodian to another host.
-	httpClient := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	authorization, err := credentials.buildAuthorization(body)
+	if err != nil {
+		return nil, nil, err
+	}
+	httpRequest.Header.Set(authorizationHeader, authorization)
+	httpRequest.Header["Idempotency-Key"] = nil // net/http then repeats the request if the signer has closed an idle connection.
 	response, err := httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, nil, err

@@ -18,7 +18,9 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
@@ -37,9 +39,12 @@ const (
 	proofTimeout = 5 * time.Second
 	// suspensionFactor is the multiple of the time that a node took, for which the other nodes then go first.
 	suspensionFactor = 10
-	// maxProvenAnnouncements bounds the cache of announcements.
+	// maxProvenAnnouncements and maxCachedSignatures bound the caches.
 	maxProvenAnnouncements = 256
-	stateFormatVersion     = 1
+	maxCachedSignatures    = 1 << 14
+	// maxReceiptReads bounds the concurrent reads of receipts.
+	maxReceiptReads    = 16
+	stateFormatVersion = 1
 )
 
 // ErrUnprovable means that the signer has no proof of an announcement, and that one of its nodes may never supply it.
@@ -63,6 +68,8 @@ type Config struct {
 	Key  keystore.Store
 	// DailyLimit bounds the satoshis that the payments of any 24 hours take out of custody.
 	DailyLimit uint64
+	// Custodians lists the accounts whose keys may sign requests. If it is empty, any request is served, but only on a loopback address.
+	Custodians []common.Address
 }
 
 // state is a cache of the scan.
@@ -77,28 +84,32 @@ type state struct {
 type Service struct {
 	Config
 	schemes []lend.DepositScheme
-	// publishedStatus needs no lock.
+	// These fields need no lock, so a request for an unknown or a signed payment never takes it.
 	publishedStatus atomic.Pointer[status]
+	refusalCount    atomic.Int64
+	receiptReads    *semaphore.Weighted
+	// provenPayments holds the payments of superfinal announcements, and signatures the results by txid.
+	provenPayments *lru.Cache[common.Hash, []lend.Payment]
+	signatures     *lru.Cache[chainhash.Hash, []byte]
+	// resumeTimes holds the end of each node's suspension.
+	resumeTimes *lru.Cache[string, time.Time]
 
 	// lock is a mutex whose wait can time out. It guards the fields below.
 	lock    chan struct{}
 	state   *state
 	tracker *finality.Tracker
 	ledger  *spending.Ledger
-	// provenPayments holds the payments of superfinal announcements.
-	provenPayments map[common.Hash][]lend.Payment
 	// keyStoreErrors holds the failures at the scanned tip. Those payments wait for the next block.
 	keyStoreErrors map[chainhash.Hash]error
-	// resumeTimes holds the end of each node's suspension.
-	resumeTimes map[string]time.Time
-	status      status
+	status         status
 }
 
 // New opens the files in config.Directory, which the caller has locked.
 func New(config Config) (_ *Service, err error) {
 	s := &Service{
-		Config: config, lock: make(chan struct{}, 1), state: new(state), provenPayments: make(map[common.Hash][]lend.Payment),
-		keyStoreErrors: make(map[chainhash.Hash]error), resumeTimes: make(map[string]time.Time),
+		Config: config, lock: make(chan struct{}, 1), state: new(state), keyStoreErrors: make(map[chainhash.Hash]error),
+		provenPayments: lru.NewCache[common.Hash, []lend.Payment](maxProvenAnnouncements), signatures: lru.NewCache[chainhash.Hash, []byte](maxCachedSignatures),
+		resumeTimes: lru.NewCache[string, time.Time](len(config.RPCURLs)), receiptReads: semaphore.NewWeighted(maxReceiptReads),
 		status: status{tipTime: time.Now(), syncTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
 	if s.schemes, err = s.Deployment.ListDepositSchemes(s.Network.ChainID); err != nil {
@@ -124,6 +135,9 @@ func New(config Config) (_ *Service, err error) {
 
 // Run serves on listener until ctx ends. It returns an error only for a bad Config or a local failure.
 func Run(ctx context.Context, config Config, listener net.Listener) error {
+	if err := checkListenAddress(listener.Addr(), config.Custodians); err != nil {
+		return err
+	}
 	lock, err := process.LockDirectory(config.Directory)
 	if err != nil {
 		return err
@@ -147,17 +161,22 @@ func Run(ctx context.Context, config Config, listener net.Listener) error {
 				return err
 			}
 		case <-ctx.Done():
-			_ = server.Close() // That cancels the request that holds the lock.
+			_ = server.Close() // That cancels the requests that wait for the lock.
 			return s.saveState()
 		}
 	}
 }
 
+// runLocked takes a free lock even if ctx has ended.
 func (s *Service) runLocked(ctx context.Context, action func() error) error {
 	select {
 	case s.lock <- struct{}{}:
-	case <-ctx.Done():
-		return fmt.Errorf("the signer is busy: %w", ctx.Err())
+	default:
+		select {
+		case s.lock <- struct{}{}:
+		case <-ctx.Done():
+			return fmt.Errorf("the signer is busy: %w", ctx.Err())
+		}
 	}
 	defer func() { s.publishStatus(); <-s.lock }()
 	return action()
@@ -172,7 +191,7 @@ func (s *Service) RunRound(ctx context.Context) {
 	_ = s.runLocked(ctx, func() error {
 		scanErr, url := s.scanChain(ctx), s.listNodes()[0]
 		nodeErr := s.useNode(ctx, url, roundTimeout, func(ctx context.Context, node Node) error {
-			return errors.Join(s.tracker.RecordBlockHashes(ctx, url, node), s.tracker.AdvanceAnchors(ctx, node))
+			return errors.Join(s.tracker.RecordBlockHashes(ctx, url, node), s.tracker.AdvanceAnchors(ctx, url, node))
 		})
 		if s.status.syncErr = errors.Join(scanErr, nodeErr); s.status.syncErr == nil {
 			s.status.syncTime = time.Now()
@@ -186,6 +205,7 @@ func (s *Service) scanChain(ctx context.Context) error {
 	tip, err := s.Chain.Scan(ctx, &s.state.Cursor, s.tracker)
 	if tip != nil && tip.Height() != s.status.externalHeight {
 		s.status.externalHeight, s.status.tipTime = tip.Height(), time.Now()
+		s.ledger.SetChainTime(tip.ComputeMedianTime())
 		clear(s.keyStoreErrors)
 	}
 	return err
@@ -193,13 +213,17 @@ func (s *Service) scanChain(ctx context.Context) error {
 
 // listNodes returns RPCURLs by the end of their suspension.
 func (s *Service) listNodes() []string {
-	return slices.SortedStableFunc(slices.Values(s.RPCURLs), func(a, b string) int { return s.resumeTimes[a].Compare(s.resumeTimes[b]) })
+	resumeTimes := make(map[string]time.Time)
+	for _, url := range s.RPCURLs {
+		resumeTimes[url], _ = s.resumeTimes.Peek(url)
+	}
+	return slices.SortedStableFunc(slices.Values(s.RPCURLs), func(a, b string) int { return resumeTimes[a].Compare(resumeTimes[b]) })
 }
 
 // useNode suspends the node in proportion to the time that it takes, so a slow one gets a small share of the signer's time.
 func (s *Service) useNode(ctx context.Context, url string, timeout time.Duration, action func(context.Context, Node) error) error {
 	defer func(startTime time.Time) {
-		s.resumeTimes[url] = time.Now().Add(suspensionFactor * time.Since(startTime))
+		s.resumeTimes.Add(url, time.Now().Add(suspensionFactor*time.Since(startTime)))
 	}(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -215,17 +239,15 @@ func (s *Service) useNode(ctx context.Context, url string, timeout time.Duration
 }
 
 // SignPayment returns the signature of the payment of the payout at request.Index, as request.Announcement states it.
-func (s *Service) SignPayment(ctx context.Context, request Request) (signature []byte, _ error) {
-	err := s.runLocked(ctx, func() (err error) {
-		if signature, err = s.signPayment(ctx, request); err != nil {
-			s.status.refusalCount++
+//
+// The end of ctx stops only the waits for other requests. A custodian cancels at its quorum, so otherwise the slowest
+// signer would never learn that its key store hangs. The nodes and the key store have their own timeouts.
+func (s *Service) SignPayment(ctx context.Context, request Request) (signature []byte, err error) {
+	defer func() {
+		if err != nil {
+			s.refusalCount.Add(1)
 		}
-		return err
-	})
-	return signature, err
-}
-
-func (s *Service) signPayment(ctx context.Context, request Request) ([]byte, error) {
+	}()
 	payments, err := s.provePayments(ctx, request.Announcement)
 	if err != nil {
 		return nil, err
@@ -234,7 +256,18 @@ func (s *Service) signPayment(ctx context.Context, request Request) ([]byte, err
 	if index < 0 {
 		return nil, fmt.Errorf("transaction %s %w of payout %d of contract %s", request.Announcement, errNotAnnounced, request.Index, s.Deployment.Lend)
 	}
-	payment, txid := payments[index], payments[index].Transaction.TxHash()
+	if signature, isSigned := s.signatures.Get(payments[index].Transaction.TxHash()); isSigned {
+		return signature, nil
+	}
+	err = s.runLocked(ctx, func() (err error) {
+		signature, err = s.signPayment(context.WithoutCancel(ctx), payments[index])
+		return err
+	})
+	return signature, err
+}
+
+func (s *Service) signPayment(ctx context.Context, payment lend.Payment) ([]byte, error) {
+	txid := payment.Transaction.TxHash()
 	spend, err := payment.NewSpend(s.schemes)
 	if err != nil {
 		return nil, err
@@ -244,17 +277,16 @@ func (s *Service) signPayment(ctx context.Context, request Request) ([]byte, err
 		return nil, err
 	}
 	outflow := s.computeOutflow(payment)
-	if err := s.ledger.Charge(time.Now(), txid, outflow); err != nil {
+	if err := s.ledger.Charge(payment.Account, txid, outflow); err != nil {
 		s.status.limitErr, s.status.limitTime = fmt.Errorf("payout %d: %w", payment.Index, err), time.Now()
 		return nil, err
 	}
 	signature, err := s.Key.Sign(ctx, spend)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	} else if s.status.keyStoreErr = err; err != nil {
+	if s.status.keyStoreErr = err; err != nil {
 		s.keyStoreErrors[txid] = err
 		return nil, err
 	}
+	s.signatures.Add(txid, signature)
 	s.status.signatureCount++
 	s.Logger.Info("signed a payment", "index", payment.Index, "output", payment.GetOutpoint(), "txid", txid.String(), "outflow", lend.FormatValue(outflow))
 	return signature, nil
@@ -275,38 +307,58 @@ func (s *Service) computeOutflow(payment lend.Payment) uint64 {
 }
 
 // provePayments asks each node until one proves that the receipt of announcement is superfinal.
-func (s *Service) provePayments(ctx context.Context, announcement common.Hash) (payments []lend.Payment, _ error) {
-	if payments, isProven := s.provenPayments[announcement]; isProven {
+func (s *Service) provePayments(ctx context.Context, announcement common.Hash) ([]lend.Payment, error) {
+	if payments, isProven := s.provenPayments.Get(announcement); isProven {
 		return payments, nil
 	}
-	errs := []error{s.scanChain(ctx)} // The custodian may have seen a block first.
+	var errs []error
 	for _, url := range s.listNodes() {
-		err := s.useNode(ctx, url, proofTimeout, func(ctx context.Context, node Node) (err error) {
-			payments, err = s.proveAtNode(ctx, node, announcement)
-			return err
-		})
+		receipt, err := s.readReceipt(ctx, url, announcement)
 		if err == nil {
-			if len(s.provenPayments) == maxProvenAnnouncements {
-				clear(s.provenPayments)
-			}
-			s.provenPayments[announcement] = payments
-			return payments, nil
+			err = s.runLocked(ctx, func() error { return s.checkSuperfinal(context.WithoutCancel(ctx), url, receipt) })
 		}
-		errs = append(errs, err)
+		if err != nil {
+			errs = append(errs, err)
+			continue
+		}
+		payments, err := s.Deployment.ListAnnouncedPayments(receipt)
+		if len(payments) > 0 {
+			s.provenPayments.Add(announcement, payments)
+		}
+		return payments, err
 	}
 	return nil, errors.Join(errs...)
 }
 
-func (s *Service) proveAtNode(ctx context.Context, node Node, announcement common.Hash) ([]lend.Payment, error) {
-	anchorErr := s.tracker.AdvanceAnchors(ctx, node)
-	receipt, err := node.GetVerifiedReceipt(ctx, announcement)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnprovable, err) // The node has pruned the receipt, or lacks its certificate.
+func (s *Service) readReceipt(ctx context.Context, url string, announcement common.Hash) (receipt *types.Receipt, _ error) {
+	if !s.receiptReads.TryAcquire(1) {
+		if err := s.receiptReads.Acquire(ctx, 1); err != nil {
+			return nil, fmt.Errorf("the signer is busy: %w", err)
+		}
 	}
-	if _, err = s.tracker.CheckSuperfinal(ctx, node, verify.GetReceiptBlock(receipt)); finality.IsUnprovable(err) {
-		return nil, fmt.Errorf("%w: %w", ErrUnprovable, err)
-	} else if err != nil {
-		return nil, errors.Join(anchorErr, err)
-	}
-	return s.Deployment.ListAnnouncedPayments(receipt)
+	defer s.receiptReads.Release(1)
+	err := s.useNode(context.WithoutCancel(ctx), url, proofTimeout, func(ctx context.Context, node Node) (err error) {
+		if receipt, err = node.GetVerifiedReceipt(ctx, announcement); err != nil {
+			return fmt.Errorf("%w: %w", ErrUnprovable, err) // The node has pruned the receipt, or lacks its certificate.
+		}
+		return nil
+	})
+	return receipt, err
+}
+
+func (s *Service) checkSuperfinal(ctx context.Context, url string, receipt *types.Receipt) error {
+	scanCtx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	scanErr := s.scanChain(scanCtx) // The custodian may have seen a block first.
+	return s.useNode(ctx, url, proofTimeout, func(ctx context.Context, node Node) error {
+		anchorErr := s.tracker.AdvanceAnchors(ctx, url, node)
+		switch _, err := s.tracker.CheckSuperfinal(ctx, node, verify.GetReceiptBlock(receipt)); {
+		case err == nil:
+			return nil
+		case finality.IsUnprovable(err):
+			return fmt.Errorf("%w: %w", ErrUnprovable, err)
+		default:
+			return errors.Join(scanErr, anchorErr, err)
+		}
+	})
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -58,7 +60,7 @@ func newFixture(t *testing.T) *fixture {
 			TrustCheckpoint: f.Verifier().TrustCheckpoint, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		},
 		Dial: func(_ context.Context, url string) (Node, error) { return f.nodeByURL[url], nil },
-		Key:  keystore.NewMemoryStore(keys.Signers[0]), DailyLimit: 2 * coin,
+		Key:  keystore.NewMemoryStore(keys.Signers[0]), DailyLimit: 5 * coin / 2,
 	}
 	f.restartSigner()
 	return f
@@ -197,7 +199,7 @@ func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {
 	require.NoError(t, errors.Join(addErr, migrateErr))
 	migration := f.announcePayment(f.operator)
 	f.anchorHead()
-	f.config.DailyLimit = fee
+	f.config.DailyLimit = 2 * fee
 	f.restartSigner()
 	require.ErrorIs(t, f.requestSignature(migration), spending.ErrLimitExceeded)
 	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, newKeys.Encode())
@@ -254,6 +256,85 @@ func TestSignerFollowsTheAnchorsThroughPruningAndARestart(t *testing.T) {
 	f.service.RunRound(t.Context())
 	require.ErrorContains(t, f.requestSignature(payment), "--trusted-block")
 	require.Contains(t, f.service.publishedStatus.Load().listProblems(time.Now().Add(2 * maxSyncAge))[0], "cannot follow the anchors")
+}
+
+func TestKeyStoreIsJudgedAlthoughTheCustodianCancelsItsRequest(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	f.config.Key.SignPSBT = func(ctx context.Context, _ *psbt.Packet) (*psbt.Packet, error) {
+		require.NoError(t, ctx.Err())
+		return nil, context.DeadlineExceeded
+	}
+	f.restartSigner()
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	cancel()
+	_, err := f.service.SignPayment(ctx, Request{payment.Announcement, payment.Index})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Contains(t, f.getPage(http.MethodGet, "/healthz", "").Body.String(), "cannot use the key store")
+}
+
+// blockingNode signals a request for the receipt of common.MaxHash, and answers it once isReleased is closed.
+type blockingNode struct {
+	Node
+	isAsked, isReleased chan struct{}
+}
+
+func (n blockingNode) GetVerifiedReceipt(ctx context.Context, hash common.Hash) (*types.Receipt, error) {
+	if hash != common.MaxHash {
+		return n.Node.GetVerifiedReceipt(ctx, hash)
+	}
+	close(n.isAsked)
+	<-n.isReleased
+	return nil, errors.ErrUnsupported
+}
+
+func TestRequestForAnUnknownReceiptDelaysNoPayment(t *testing.T) {
+	f := newFixture(t)
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	node := blockingNode{f.Node, make(chan struct{}), make(chan struct{})}
+	defer close(node.isReleased)
+	f.nodeByURL["honest"] = node
+	go func() { _, _ = f.service.SignPayment(t.Context(), Request{Announcement: common.MaxHash}) }()
+	<-node.isAsked
+	require.Empty(t, f.service.lock)
+	require.NoError(t, f.requestSignature(payment))
+}
+
+func TestOnlyACurrentRequestOfACustodianIsServed(t *testing.T) {
+	f := newFixture(t)
+	require.ErrorContains(t, checkListenAddress(&net.TCPAddr{IP: net.IPv4zero}, nil), "--custodian")
+	f.config.Custodians = []common.Address{f.Accounts[1].Address}
+	f.restartSigner()
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	f.service.RunRound(t.Context())
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = f.service.NewServer()
+	server.Start()
+	defer server.Close()
+	var idleConnections []net.Conn
+	for range maxAnonymousConnections + 1 {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		idleConnections = append(idleConnections, connection)
+	}
+	require.NoError(t, idleConnections[0].SetReadDeadline(time.Now().Add(requestTimeout)))
+	_, err := idleConnections[0].Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+
+	sendRequest := func(credentials Credentials) error {
+		_, _, err := RequestSignature(t.Context(), server.URL, Request{payment.Announcement, payment.Index}, credentials)
+		return err
+	}
+	height := f.Pin.Ref.Height
+	require.Equal(t, http.StatusForbidden, f.getPage(http.MethodPost, signPath, "{}").Code)
+	require.ErrorContains(t, sendRequest(Credentials{f.Accounts[2].Key, height}), "is not among the signer's --custodian accounts")
+	require.ErrorContains(t, sendRequest(Credentials{f.Accounts[1].Key, height - maxRequestAgeBlocks}), "the request is from external height")
+	require.Zero(t, f.service.publishedStatus.Load().dailyOutflow)
+	require.NoError(t, sendRequest(Credentials{f.Accounts[1].Key, height}))
 }
 
 func TestEveryMetricInTheAlertsExists(t *testing.T) {

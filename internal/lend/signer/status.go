@@ -29,12 +29,12 @@ type status struct {
 	syncErr, limitErr, keyStoreErr error
 
 	superfinalHeight, dailyOutflow uint64
-	signatureCount, refusalCount   int
+	signatureCount                 int
 }
 
 func (s *Service) publishStatus() {
 	superfinal, _ := s.tracker.GetSuperfinalAnchor()
-	s.status.superfinalHeight, s.status.dailyOutflow = uint64(superfinal.Height), s.ledger.SumCharges(time.Now())
+	s.status.superfinalHeight, s.status.dailyOutflow = uint64(superfinal.Height), s.ledger.SumCharges()
 	s.publishedStatus.Store(new(s.status))
 }
 
@@ -75,6 +75,6 @@ func (s *Service) getReport() service.Report {
 		{Name: "limit_refusing", Value: convertBool[time.Since(published.limitTime) < limitProblemTime], Help: "1 if the limit has refused a payment in the last 5 minutes."},
 		{Name: "key_store_failing", Value: convertBool[published.keyStoreErr != nil], Help: "1 if the last request to the key store failed."},
 		{Name: "signatures_total", Value: float64(published.signatureCount), Help: "Requests that this process answered with a signature."},
-		{Name: "refusals_total", Value: float64(published.refusalCount), Help: "Requests that this process refused."},
+		{Name: "refusals_total", Value: float64(s.refusalCount.Load()), Help: "Requests that this process refused."},
 	}}
 }
