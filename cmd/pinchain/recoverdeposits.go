@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -73,11 +74,13 @@ func (f *recoveryFlags) recoverDeposits(command *cobra.Command, destination stri
 		return err
 	}
 	table := newTable(command)
+	fmt.Fprintf(table, "accounts searched:\t%d\n", len(config.Accounts))
 	fmt.Fprintf(table, "recovered:\t%d, with %s\n", result.RecoveredCount, lend.FormatValue(result.RecoveredValue))
 	fmt.Fprintf(table, "spent by another transaction:\t%d\n", result.LostCount)
 	fmt.Fprintf(table, "immature or below the fee:\t%d\n", result.SkippedCount)
 	if err := table.Flush(); err != nil || result.UnsignedCount == 0 {
 		return err
 	}
-	return fmt.Errorf("%d deposits need more signatures: sign the files in %s, or give another --key-file, and repeat this command", result.UnsignedCount, config.Directory)
+	return errors.Join(result.FileError,
+		fmt.Errorf("%d deposits need more signatures: sign the files in %s, or give another --key-file, and repeat this command", result.UnsignedCount, config.Directory))
 }

@@ -62,7 +62,7 @@ func LoadAccounts(path string) (accounts []common.Address, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, line := range strings.Split(strings.TrimPrefix(string(content), "\ufeff"), "\n") {
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(string(content), "\ufeff")), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue

@@ -181,18 +181,21 @@ func TestLyingCustodianWithOneSignerMovesNoCoinAndTheColdQuorumRecoversAllOnBtcd
 	// The test is now the custodian, and has the key of signer 0.
 	urls, err := n.directory.ReadSignerURLs()
 	require.NoError(t, err)
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	credentials := signer.Credentials{Key: key}
 	request := signer.Request{Announcement: common.HexToHash(announcementPattern.FindStringSubmatch(n.readCustodianLog())[1])}
-	_, _, err = signer.RequestSignature(t.Context(), urls[1], request)
+	_, _, err = signer.RequestSignature(t.Context(), urls[1], request, credentials)
 	require.ErrorContains(t, err, "is above the superfinal height")
 	var honestSignature []byte
 	n.btcd.mineDuring(func() {
 		waitForText(t, "<nil>", func() string {
-			_, honestSignature, err = signer.RequestSignature(t.Context(), urls[1], request)
+			_, honestSignature, err = signer.RequestSignature(t.Context(), urls[1], request, credentials)
 			return fmt.Sprint(err)
 		})
 	})
 	request.Index = 1
-	_, _, err = signer.RequestSignature(t.Context(), urls[1], request)
+	_, _, err = signer.RequestSignature(t.Context(), urls[1], request, credentials)
 	require.ErrorContains(t, err, "announces no payment of payout 1")
 	withHonestSignature := n.signTheft(n.deposits[0], 0, 0)
 	withHonestSignature.TxIn[0].Witness[2] = honestSignature

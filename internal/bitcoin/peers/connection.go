@@ -42,6 +42,10 @@ type connection struct {
 	blockRequestCount atomic.Int64
 	// serviceChecks carries the calls of Set.RecheckServices. It has no buffer, so an old call causes no check.
 	serviceChecks chan struct{}
+	// deliveryPongs carries the nonces that acknowledge the transactions of Set.DeliverTransactions.
+	deliveryPongs chan uint64
+	// closed is closed at the end of the session.
+	closed chan struct{}
 
 	// These describe the message that is being read.
 	messageDeadline time.Time
@@ -70,7 +74,10 @@ func dialPeer(ctx context.Context, dial DialFunc, p *peer, network wire.BitcoinN
 }
 
 func newConnection(socket net.Conn, p *peer, network wire.BitcoinNet) *connection {
-	c := &connection{socket: socket, network: network, peer: p, outgoing: make(chan wire.Message, maxQueuedMessages), serviceChecks: make(chan struct{})}
+	c := &connection{
+		socket: socket, network: network, peer: p, outgoing: make(chan wire.Message, maxQueuedMessages), serviceChecks: make(chan struct{}),
+		deliveryPongs: make(chan uint64, deliveryWindow), closed: make(chan struct{}),
+	}
 	c.reader = bufio.NewReader(c)
 	return c
 }

@@ -51,6 +51,10 @@ type relayEntry struct {
 	isNew bool
 }
 
+func (e relayEntry) buildAnnouncement() *wire.MsgInv {
+	return &wire.MsgInv{InvList: []*wire.InvVect{{Type: wire.InvTypeTx, Hash: e.txid}}}
+}
+
 // addEntry replaces the entries that conflict with added.
 func (p *relayPool) addEntry(added relayEntry) {
 	isSpent := make(map[wire.OutPoint]bool)
@@ -127,11 +131,10 @@ func (s *Set) RebroadcastTransactions(isUnmined func(*wire.MsgTx) bool) {
 // sendTransaction reports whether entry was queued for a peer. An inv follows the transaction, because Bitcoin Core
 // sends no reject message: a peer that then requests the transaction has dropped it.
 func (s *Set) sendTransaction(entry relayEntry) (isQueued bool) {
-	announcement := &wire.MsgInv{InvList: []*wire.InvVect{{Type: wire.InvTypeTx, Hash: entry.txid}}}
 	for _, p := range s.peers {
 		if s.GetStatus(p.id).RelaysTransactions && p.sendMessage(entry.transaction) {
 			isQueued = true
-			p.sendMessage(announcement)
+			p.sendMessage(entry.buildAnnouncement())
 		}
 	}
 	return isQueued

@@ -36,6 +36,7 @@ func (s *session) run(ctx context.Context) error {
 	clock := &peerClock{s.connection.version.Timestamp, time.Now()}
 	s.peer.clock.Store(clock)
 	s.setConnection(s.connection)
+	defer close(s.connection.closed)
 	defer s.setConnection(nil)
 	s.pollHeaders()
 	group, ctx := errgroup.WithContext(ctx)
@@ -72,7 +73,9 @@ func (s *session) handleMessage(ctx context.Context, message any) error {
 	case *wire.MsgHeaders:
 		return s.handleHeaders(message.Headers)
 	case *wire.MsgPong:
-		s.handlePong(message.Nonce)
+		if s.handlePong(message.Nonce); message.Nonce&deliveryNonceFlag != 0 {
+			trySend(s.connection.deliveryPongs, message.Nonce)
+		}
 	case *wire.MsgInv:
 		if slices.ContainsFunc(message.InvList, func(item *wire.InvVect) bool { return item.Type == wire.InvTypeBlock }) {
 			s.pollHeaders()

@@ -31,7 +31,7 @@ func (t *Tracker) resumeAfterGap(ctx context.Context, url string, node verify.He
 			return fmt.Errorf("%s has not confirmed the anchor of block %d", other, linked[0].Height)
 		}
 	}
-	t.config.Logger.Warn("every node has pruned the headers after the last accepted anchor; resuming at a recent anchor", "block", linked[0].Height, "hash", linked[0].BlockHash)
+	t.config.Logger.Warn("every node has pruned the headers after the last accepted anchor; resuming with a recent anchor as --trusted-block", "block", linked[0].Height, "hash", linked[0].BlockHash)
 	t.TrustedBlock = linked[0]
 	return t.ResolveAnchors(ctx, node)
 }

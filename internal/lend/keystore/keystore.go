@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"os/exec"
 	"slices"
 	"strings"
@@ -26,8 +25,6 @@ import (
 const (
 	// commandTimeout bounds one run of an external key store.
 	commandTimeout = 10 * time.Second
-	// maxPSBTBytes bounds the base64 text of a PSBT. That of a payment has under 5,000 bytes.
-	maxPSBTBytes = 1 << 16
 	// sha256PreimageType is PSBT_IN_SHA256, which a Miniscript wallet needs to finalize the input.
 	sha256PreimageType = 0x0b
 )
@@ -85,22 +82,6 @@ type boundedBuffer []byte
 func (b *boundedBuffer) Write(data []byte) (int, error) {
 	*b = append(*b, data[:min(len(data), maxPSBTBytes+1-len(*b))]...)
 	return len(data), nil
-}
-
-// ReadPSBT reads one base64 PSBT, and ignores white space in it.
-func ReadPSBT(reader io.Reader) (*psbt.Packet, error) {
-	text, err := io.ReadAll(io.LimitReader(reader, maxPSBTBytes+1))
-	if err != nil {
-		return nil, err
-	}
-	if len(text) > maxPSBTBytes {
-		return nil, fmt.Errorf("the PSBT exceeds %d bytes", maxPSBTBytes)
-	}
-	packet, err := psbt.NewFromRawBytes(bytes.NewReader(bytes.Join(bytes.Fields(text), nil)), true)
-	if err != nil {
-		return nil, fmt.Errorf("expected a base64 PSBT: %w", err)
-	}
-	return packet, nil
 }
 
 // NewPSBT returns the packet of spend, with signatures.

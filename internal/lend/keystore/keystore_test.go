@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/asn1"
+	"encoding/base64"
 	"math/big"
 	"os/exec"
 	"slices"
@@ -84,22 +85,45 @@ func TestStoreCannotAlterThePayment(t *testing.T) {
 	}
 }
 
+func negateS(t *testing.T, signature []byte) []byte {
+	var values struct{ R, S *big.Int }
+	hashType, err := asn1.Unmarshal(signature, &values)
+	require.NoError(t, err)
+	values.S.Sub(btcec.S256().N, values.S)
+	encoding, err := asn1.Marshal(values)
+	require.NoError(t, err)
+	return slices.Concat(encoding, hashType)
+}
+
 func TestSignatureWithAHighSIsNormalized(t *testing.T) {
 	expected, err := signExample(t.Context(), NewMemoryStore(signerKey))
 	require.NoError(t, err)
 	signature, err := signExample(t.Context(), newEditingStore(func(packet *psbt.Packet, signPacket func()) {
 		signPacket()
-		var values struct{ R, S *big.Int }
 		partial := packet.Inputs[0].PartialSigs[0]
-		hashType, err := asn1.Unmarshal(partial.Signature, &values)
-		require.NoError(t, err)
-		values.S.Sub(btcec.S256().N, values.S)
-		encoding, err := asn1.Marshal(values)
-		require.NoError(t, err)
-		partial.Signature = slices.Concat(encoding, hashType)
+		partial.Signature = negateS(t, partial.Signature)
 	}))
 	require.NoError(t, err)
 	require.Equal(t, expected, signature)
+}
+
+func TestBinaryPSBTWithALongSignatureIsRead(t *testing.T) {
+	const longSignatureBytes = 73
+	for value, hasLongSignature := uint64(coin), false; !hasLongSignature; value++ {
+		spend := lend.Spend{Scheme: lend.DepositScheme{Keys: lend.NewSingleKeySet(signerPublicKey)}, Value: value, Transaction: lend.BuildPayment(wire.OutPoint{}, wire.NewTxOut(1, nil))}
+		expected := spend.Sign(signerKey)
+		highSignature := negateS(t, expected)
+		hasLongSignature = len(highSignature) == longSignatureBytes
+		packet, err := NewPSBT(spend, lend.Signatures{btcec.ToSerialized(signerPublicKey): highSignature})
+		require.NoError(t, err)
+		var encoding bytes.Buffer
+		require.NoError(t, packet.Serialize(&encoding))
+		packet, err = ReadPSBT(&encoding)
+		require.NoError(t, err)
+		signature, err := ExtractSignature(packet, spend, signerPublicKey)
+		require.NoError(t, err)
+		require.Equal(t, expected, signature)
+	}
 }
 
 func TestFailureOfACommandStoreNamesItsCause(t *testing.T) {
@@ -119,6 +143,9 @@ func FuzzStoreReply(f *testing.F) {
 	partial, final := encodeSignedExample(f)
 	f.Add(partial)
 	f.Add(final)
+	binary, err := base64.StdEncoding.DecodeString(partial)
+	require.NoError(f, err)
+	f.Add(string(binary))
 	expected, err := signExample(f.Context(), NewMemoryStore(signerKey))
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, reply string) {

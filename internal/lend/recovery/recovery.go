@@ -1,8 +1,10 @@
 // Package recovery sweeps deposits to one address with a quorum of keys, normally the cold keys. It needs no node, custodian or
-// signer. Its only state is a directory of PSBT files, in which the signatures of several runs and of offline key stores collect.
+// signer. Its state is a directory of PSBT files, in which the signatures of several runs and of offline key stores collect,
+// and a cache of its search.
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/btcsuite/btcd/btcec/v2"
@@ -18,18 +21,24 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 	"github.com/pinchain/pinchain/internal/bitcoin/wallet"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/keystore"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const (
 	// MaxFeeRate is the highest valid Config.FeeRate.
 	MaxFeeRate = 10_000
-	// maxPendingCount bounds the unmined transactions, which must fit a peer's queue.
-	maxPendingCount = 256
+	// signingBatchLength sweeps are signed before they are sent. signerCount exceeds the cores, because each waits for the disk.
+	signingBatchLength = 1024
+	signerCount        = 64
+	// warningInterval is the least time between two warnings about the peers.
+	warningInterval = 10 * time.Second
 	pollInterval    = 200 * time.Millisecond
 	// maxSignatureBytes includes the hash type.
 	maxSignatureBytes = 72
@@ -51,59 +60,173 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Result counts the deposits that were unspent at the start.
+// Result counts the deposits that were unspent at the start, or were mined during the run.
 type Result struct {
 	// RecoveredCount deposits paid RecoveredValue to the destination. Other transactions spent LostCount first.
 	RecoveredCount, LostCount int
 	RecoveredValue            uint64
 	// UnsignedCount deposits lack signatures. SkippedCount are worth less than their fee, or are immature coinbase outputs.
 	UnsignedCount, SkippedCount int
+	// FileError names one file of those deposits that could not be read or written, unless it is nil.
+	FileError error
+}
+
+// sweep is the transaction of one deposit.
+type sweep struct {
+	lend.Spend
+	// signed is nil without a quorum. fileErr is the failure to read or write the PSBT.
+	signed  *wire.MsgTx
+	fileErr error
+}
+
+// recovery is the state of one call of Run.
+type recovery struct {
+	*search
+	templates map[string]lend.Spend
+	// sweeps is in the order in which they are sent. hasSweep holds their inputs.
+	sweeps       []*sweep
+	hasSweep     map[wire.OutPoint]bool
+	skippedCount int
+	backlog      watch.Value[backlog]
+	warningTime  time.Time
 }
 
 // Run adds the signatures of config.Keys to the PSBT of each unspent deposit. It sends the transactions that have a quorum,
-// and waits until their deposits are spent.
-func Run(ctx context.Context, config Config) (result Result, _ error) {
+// and waits until their deposits are spent. It also sweeps the deposits that are mined meanwhile, such as those of migrations.
+func Run(ctx context.Context, config Config) (Result, error) {
 	if config.FeeRate < 1 || config.FeeRate > MaxFeeRate {
-		return result, fmt.Errorf("the fee rate is %d, expected 1..%d", config.FeeRate, MaxFeeRate)
+		return Result{}, fmt.Errorf("the fee rate is %d, expected 1..%d", config.FeeRate, MaxFeeRate)
 	}
 	templates, err := config.listTemplates()
 	if err != nil {
-		return result, err
+		return Result{}, err
 	}
-	deposits, cursor := wallet.New(config.Network.ExternalParams), chainreader.NewCursor(config.Network.External.Pin())
-	for script := range templates {
-		deposits.HasScript[script] = true
+	r := &recovery{templates: templates, hasSweep: make(map[wire.OutPoint]bool)}
+	if r.search, err = config.openSearch(templates); err != nil {
+		return Result{}, err
 	}
-	tip, err := config.Chain.Scan(ctx, &cursor, deposits)
+	tip, err := r.scanToTip(ctx)
 	if err != nil {
-		return result, err
+		return Result{}, err
+	} else if len(r.deposits.Coins) == 0 {
+		return Result{}, fmt.Errorf("no external block from height %d to %d pays one of the %d accounts: check the accounts, the deployment record and the peers",
+			config.Network.External.Pin().Height+1, tip.Height(), len(config.Accounts))
 	}
-	var transactions []*wire.MsgTx
-	for _, coin := range deposits.ListUnspentCoins() {
-		spend := config.buildSweep(templates[string(coin.Script)], coin)
-		if spend.Transaction.TxOut[0].Value < lend.MinOutputValue || coin.SpendableHeight > tip.Height() {
-			result.SkippedCount++
-		} else if signed, err := config.signSweep(ctx, spend); errors.Is(err, lend.ErrNoQuorum) {
-			result.UnsignedCount++
-		} else if err != nil {
-			return result, fmt.Errorf("deposit %s: %w", coin.Outpoint, err)
-		} else {
-			transactions = append(transactions, signed)
+	var relays sync.WaitGroup
+	defer relays.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for peer := range peers.ID(config.Chain.CountPeers()) {
+		relays.Go(func() { relayBacklog(ctx, config.Chain.Set, peer, &r.backlog) })
+	}
+	if err := r.sweepDeposits(ctx, tip); err != nil {
+		return Result{}, fmt.Errorf("the recovery is not complete, and a sent transaction can still be mined: %w", err)
+	}
+	return r.countOutcomes(), nil
+}
+
+// sweepDeposits returns once no signed sweep is unmined at a tip. It outlasts an outage of the peers.
+func (r *recovery) sweepDeposits(ctx context.Context, tip *headertree.Node) (err error) {
+	for tipCount := 1; ; tipCount++ {
+		var unmined []*wire.MsgTx
+		publishSweeps := func(sweeps []*sweep) {
+			for _, s := range sweeps {
+				if s.signed != nil && r.deposits.HasUnspentInputs(s.signed) {
+					unmined = append(unmined, s.signed)
+				}
+			}
+			r.backlog.Store(backlog{unmined, tipCount})
+		}
+		publishSweeps(r.sweeps)
+		for batch := range slices.Chunk(r.addSweeps(tip), signingBatchLength) {
+			signSweep := func(ctx context.Context, index int) error { return r.signSweep(ctx, batch[index]) }
+			if err := concurrency.RunParallel(ctx, len(batch), signerCount, signSweep); err != nil {
+				return err
+			}
+			publishSweeps(batch)
+		}
+		if len(unmined) == 0 {
+			return nil
+		}
+		r.Logger.Info("waiting until the transactions are mined", "unmined_count", len(unmined))
+		if tip, err = r.waitForNextTip(ctx, tip); err != nil {
+			return err
 		}
 	}
-	err = config.sendSweeps(ctx, &cursor, deposits, transactions)
-	for _, transaction := range transactions {
-		if deposits.ContainsTransaction(transaction) {
-			result.RecoveredCount, result.RecoveredValue = result.RecoveredCount+1, result.RecoveredValue+uint64(transaction.TxOut[0].Value)
+}
+
+// addSweeps returns the sweeps of the new deposits, largest first.
+func (r *recovery) addSweeps(tip *headertree.Node) []*sweep {
+	knownCount := len(r.sweeps)
+	r.skippedCount = 0
+	for _, coin := range r.deposits.ListUnspentCoins() {
+		if r.hasSweep[coin.Outpoint] {
+			continue
+		}
+		if spend := r.buildSweep(r.templates[string(coin.Script)], coin); spend.Transaction.TxOut[0].Value < lend.MinOutputValue || coin.SpendableHeight > tip.Height() {
+			r.skippedCount++
 		} else {
+			r.sweeps, r.hasSweep[coin.Outpoint] = append(r.sweeps, &sweep{Spend: spend}), true
+		}
+	}
+	return r.sweeps[knownCount:]
+}
+
+func (r *recovery) waitForNextTip(ctx context.Context, last *headertree.Node) (*headertree.Node, error) {
+	for polls := time.Tick(pollInterval); ; {
+		select {
+		case rejection := <-r.Chain.Rejections():
+			r.logWarning("external peer refused a transaction", "txid", rejection.Txid, "peer", rejection.Peer, "reason", rejection.Reason)
+		case <-polls:
+			if tip, err := r.scanChain(ctx); err != nil {
+				r.logWarning("cannot follow the external chain; retrying", "error", err)
+			} else if tip != last {
+				return tip, nil
+			} else if !r.hasRelayingPeer() {
+				r.logWarning("no external peer accepts transactions (see -blocksonly); retrying")
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (r *recovery) hasRelayingPeer() bool {
+	for peer := range peers.ID(r.Chain.CountPeers()) {
+		if r.Chain.GetStatus(peer).RelaysTransactions {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *recovery) logWarning(message string, attributes ...any) {
+	if time.Since(r.warningTime) >= warningInterval {
+		r.warningTime = time.Now()
+		r.Logger.Warn(message, attributes...)
+	}
+}
+
+func (r *recovery) countOutcomes() Result {
+	result := Result{SkippedCount: r.skippedCount}
+	for _, s := range r.sweeps {
+		switch {
+		case r.deposits.ContainsTransaction(s.Transaction):
+			result.RecoveredCount, result.RecoveredValue = result.RecoveredCount+1, result.RecoveredValue+uint64(s.Transaction.TxOut[0].Value)
+		case r.deposits.HasUnspentInputs(s.Transaction):
+			result.UnsignedCount, result.FileError = result.UnsignedCount+1, cmp.Or(result.FileError, s.fileErr)
+		default:
 			result.LostCount++
 		}
 	}
-	return result, err
+	return result
 }
 
 // listTemplates returns the scheme and the account of each deposit script.
 func (c Config) listTemplates() (map[string]lend.Spend, error) {
+	if len(c.Accounts) == 0 {
+		return nil, errors.New("the list of accounts is empty")
+	}
 	schemes, err := c.Deployment.ListDepositSchemes(c.Network.ChainID)
 	if err != nil {
 		return nil, err
@@ -136,79 +259,56 @@ func (c Config) buildSweep(spend lend.Spend, coin *wallet.Coin) lend.Spend {
 	return spend
 }
 
-// signSweep takes only signatures from the file of spend, so a file cannot change the transaction.
-func (c Config) signSweep(ctx context.Context, spend lend.Spend) (*wire.MsgTx, error) {
-	path := filepath.Join(c.Directory, spend.Transaction.TxHash().String()+".psbt")
-	signatures, err := readSignatures(path, spend)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
+// signSweep takes only signatures from the file of s, so a file cannot change the transaction. A file that it cannot read stays as it is.
+func (c Config) signSweep(ctx context.Context, s *sweep) (err error) {
+	path := filepath.Join(c.Directory, s.Transaction.TxHash().String()+".psbt")
+	signatures := make(lend.Signatures)
+	fileErr := readSignatures(path, s.Spend, signatures)
+	isMissing, storedCount := errors.Is(fileErr, os.ErrNotExist), len(signatures)
 	for _, key := range c.Keys {
-		if spend.Scheme.Keys.HasKey(key.PublicKey) {
-			if signatures[btcec.ToSerialized(key.PublicKey)], err = key.Sign(ctx, spend); err != nil {
-				return nil, err
+		if id := btcec.ToSerialized(key.PublicKey); signatures[id] == nil && s.Scheme.Keys.HasKey(key.PublicKey) {
+			if signatures[id], err = key.Sign(ctx, s.Spend); err != nil {
+				return fmt.Errorf("deposit %s: %w", s.Transaction.TxIn[0].PreviousOutPoint, err)
 			}
 		}
 	}
-	packet, err := keystore.NewPSBT(spend, signatures)
-	if err != nil {
-		return nil, err
+	if isMissing || (fileErr == nil && len(signatures) > storedCount) {
+		fileErr = writeSignatures(path, s.Spend, signatures)
 	}
-	text, err := packet.B64Encode()
-	if err != nil {
-		return nil, err
+	if fileErr != nil {
+		s.fileErr = fmt.Errorf("%s: %w", path, fileErr)
+		c.Logger.Warn("cannot use a PSBT file", "error", s.fileErr)
 	}
-	if err := configfile.Write(path, []byte(text+"\n"), 0o600); err != nil {
-		return nil, err
-	}
-	return spend.Finalize(signatures)
+	s.signed, _ = s.Finalize(signatures) // It fails only without a quorum.
+	return nil
 }
 
-func readSignatures(path string, spend lend.Spend) (lend.Signatures, error) {
-	signatures := make(lend.Signatures)
+func readSignatures(path string, spend lend.Spend, signatures lend.Signatures) error {
 	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return signatures, nil
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return err
 	}
 	defer file.Close()
 	packet, err := keystore.ReadPSBT(file)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, key := range slices.Concat(spend.Scheme.Keys.Signers.Keys, spend.Scheme.Keys.Cold.Keys) {
 		if signature, err := keystore.ExtractSignature(packet, spend, key); err == nil {
 			signatures[btcec.ToSerialized(key)] = signature
 		}
 	}
-	return signatures, nil
+	return nil
 }
 
-// sendSweeps sends the first of the unmined transactions at each new tip. It outlasts an outage of the peers.
-func (c Config) sendSweeps(ctx context.Context, cursor *chainreader.Cursor, deposits *wallet.Wallet, transactions []*wire.MsgTx) error {
-	for sentTip := (*headertree.Node)(nil); ; {
-		tip, _ := c.Chain.Scan(ctx, cursor, deposits)
-		pending := slices.DeleteFunc(slices.Clone(transactions), func(transaction *wire.MsgTx) bool { return !deposits.HasUnspentInputs(transaction) })
-		if len(pending) == 0 {
-			return nil
-		}
-		if tip != nil && tip != sentTip {
-			sentTip = tip
-			c.Logger.Info("waiting until the transactions are mined", "unmined_count", len(pending))
-			for _, transaction := range pending[:min(len(pending), maxPendingCount)] {
-				if err := c.Chain.BroadcastTransaction(transaction); err != nil {
-					c.Logger.Warn("a transaction reached no external peer; retrying after each block", "error", err)
-					break
-				}
-			}
-		}
-		select {
-		case rejection := <-c.Chain.Rejections():
-			c.Logger.Warn("external peer refused a transaction", "txid", rejection.Txid, "peer", rejection.Peer, "reason", rejection.Reason)
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return fmt.Errorf("the recovery is not complete, and a sent transaction can still be mined: %w", ctx.Err())
-		}
+func writeSignatures(path string, spend lend.Spend, signatures lend.Signatures) error {
+	packet, err := keystore.NewPSBT(spend, signatures)
+	if err != nil {
+		return err
 	}
+	text, err := packet.B64Encode()
+	if err != nil {
+		return err
+	}
+	return configfile.Write(path, []byte(text+"\n"), 0o600)
 }

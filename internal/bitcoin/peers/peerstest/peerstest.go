@@ -29,6 +29,8 @@ type Behavior struct {
 	IsSyncing bool
 	// DropsTransactions sends no reject message, and requests each announced transaction, which it therefore lacks.
 	DropsTransactions bool
+	// MaxRequestCount, unless zero, is the number of requests for blocks and of transactions after which a client is disconnected.
+	MaxRequestCount int
 	// FeeFilter, unless zero, is sent after the handshake.
 	FeeFilter int64
 	// ClockOffset is added to the timestamp of the handshake.
@@ -55,6 +57,8 @@ type Peer struct {
 type client struct {
 	socket   net.Conn
 	outgoing chan wire.Message
+	// requestCount counts toward Behavior.MaxRequestCount.
+	requestCount int
 	// done is closed when the connection ends.
 	done chan struct{}
 }
@@ -144,6 +148,11 @@ func (p *Peer) readMessages(c *client) {
 func (p *Peer) handleMessage(c *client, message wire.Message) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if command := message.Command(); p.behavior.MaxRequestCount > 0 && (command == wire.CmdGetData || command == wire.CmdTx) {
+		if c.requestCount++; c.requestCount > p.behavior.MaxRequestCount {
+			return false
+		}
+	}
 	switch message := message.(type) {
 	case *wire.MsgVersion:
 		p.userAgent, p.clients = message.UserAgent, append(p.clients, c)
