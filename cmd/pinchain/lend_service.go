@@ -60,16 +60,21 @@ func (s *lendSession) newPriceFeedVerb() *cobra.Command {
 		if feed.FeeRateSources, err = parseSources("fee-rate-source", feeRateTexts); err != nil {
 			return err
 		}
+		if feed.MaxSourceAge < 0 {
+			return fmt.Errorf("--max-source-age is %s, expected 0 or a positive duration", feed.MaxSourceAge)
+		}
 		err = s.parseSettingFlags([]lend.Setting{deviation})
 		feed.Client, feed.Logger, feed.Deviation = s.client, loop.Logger, float64(deviationBps)/10_000
 		loop.MetricPrefix, loop.RoundTimeout, loop.RunRound = "pinchain_price_feed_", priceRoundTimeout, feed.RunRound
 		return err
 	})
 	flags := verb.Flags()
-	flags.StringArrayVar(&priceTexts, "source", nil, "URL#PATH of the price of one coin in a JSON document, such as https://HOST/ticker#data.price; repeatable")
+	flags.StringArrayVar(&priceTexts, "source", nil, "URL#PATH[,TIME_PATH] of the price of one coin and its timestamp in a JSON document, such as https://HOST/ticker#data.price; repeatable")
 	flags.StringArrayVar(&feeRateTexts, "fee-rate-source", nil, "URL#PATH of the external fee rate, in satoshis per virtual byte; repeatable")
 	flags.String(deviation.Name, deviation.Format(), deviation.Description)
 	flags.DurationVar(&feed.Heartbeat, "heartbeat", 10*time.Minute, "age of the last report that causes a new one")
+	flags.DurationVar(&feed.MaxSourceAge, "max-source-age", pricefeed.DefaultMaxSourceAge,
+		"age of a source's timestamp, or else of the last change of its price, from which it counts as failed; 0 is no limit")
 	requireFlags(verb, "source")
 	return verb
 }

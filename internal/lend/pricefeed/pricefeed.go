@@ -9,10 +9,20 @@ import (
 	"log/slog"
 	"math"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/service"
+)
+
+const (
+	// DefaultMaxSourceAge is below the default heartbeat, so no heartbeat repeats a frozen price.
+	DefaultMaxSourceAge = 5 * time.Minute
+	// maxPriceSpread is the fraction by which two honest prices may differ.
+	maxPriceSpread = 0.02
+	// maxDivergenceTime is the time for which the contract's price may differ from the sources', while the other feeds report.
+	maxDivergenceTime = time.Minute
 )
 
 // Feed is the work of one account with lend.RolePriceFeed.
@@ -20,28 +30,42 @@ type Feed struct {
 	Client                       *lend.Client
 	PriceSources, FeeRateSources []Source
 	// A price is reported if it differs from the last report by the fraction Deviation, or that report is Heartbeat old.
+	// It is also reported once after each change by which the contract's price differs from it by Deviation.
 	Deviation float64
 	Heartbeat time.Duration
-	Logger    *slog.Logger
+	// MaxSourceAge is the age from which a source counts as failed, unless it is 0. That is the age of its timestamp, or
+	// for a price without one the time since its last change.
+	MaxSourceAge time.Duration
+	Logger       *slog.Logger
 
-	reportedPrice            float64
-	reportTime               time.Time
-	reportCount, failedCount int
+	priceChanges []change
+	// sourcePrice is the median of this round, or 0.
+	sourcePrice, reportedPrice float64
+	// contractPrice is from the end of the last round, and answeredPrice from the end of the last round with a report.
+	contractPrice, answeredPrice float64
+	// divergenceTime is zero, or the time since which the contract's price differs from the sources'.
+	reportTime, divergenceTime time.Time
+	reportCount, failedCount   int
 }
 
 // RunRound implements service.Loop.RunRound.
 func (f *Feed) RunRound(ctx context.Context) (report service.Report, _ error) {
 	f.failedCount = 0
+	previousCount := f.reportCount
 	err := errors.Join(f.updatePrice(ctx), f.updateFeeRate(ctx))
 	report.Metrics = []service.Metric{
 		{Name: "reported_price_tokens", Value: f.reportedPrice, Help: "Price of one coin in the last report."},
 		{Name: "reports_total", Value: float64(f.reportCount), Help: "Prices that this process reported."},
-		{Name: "failing_sources", Value: float64(f.failedCount), Help: "Sources without a valid answer in the last round."},
+		{Name: "failing_sources", Value: float64(f.failedCount), Help: "Sources without a valid and fresh answer in the last round."},
 	}
 	price, priceErr := f.Client.GetPrice(ctx)
 	parameters, parametersErr := f.Client.GetParameters(ctx)
 	if readErr := errors.Join(priceErr, parametersErr); readErr != nil {
 		return report, errors.Join(err, readErr)
+	}
+	units, _ := price.Price.Float64()
+	if f.contractPrice = units / math.Pow10(lend.TokenDecimals); f.reportCount > previousCount {
+		f.answeredPrice = f.contractPrice
 	}
 	if maxAge := time.Duration(parameters.MaxPriceAge) * time.Second; f.Heartbeat >= maxAge {
 		report.Problems = append(report.Problems, fmt.Sprintf("the heartbeat of %s is not below the contract's max-price-age of %s", f.Heartbeat, maxAge))
@@ -49,11 +73,29 @@ func (f *Feed) RunRound(ctx context.Context) (report service.Report, _ error) {
 	if price.Age > uint64(parameters.MaxPriceAge) {
 		report.Problems = append(report.Problems, "the contract's price is stale: too few feeds report")
 	}
+	switch {
+	case f.sourcePrice == 0 || !isDeviating(f.sourcePrice, f.contractPrice, maxPriceSpread+f.Deviation):
+		f.divergenceTime = time.Time{}
+	case f.divergenceTime.IsZero():
+		f.divergenceTime = time.Now()
+	case time.Since(f.divergenceTime) > maxDivergenceTime:
+		report.Problems = append(report.Problems, "the contract's price differs from that of the sources: too few feeds agree")
+	}
 	return report, err
 }
 
-func (f *Feed) fetchMedian(ctx context.Context, sources []Source) (float64, error) {
-	median, failures, err := fetchMedian(ctx, sources)
+func isDeviating(price, reference, fraction float64) bool {
+	return math.Abs(price-reference) >= fraction*reference
+}
+
+// fetchMedian compares timestamps with the chain's time, because this machine's clock may be wrong.
+func (f *Feed) fetchMedian(ctx context.Context, group sourceGroup) (_ float64, err error) {
+	if group.maxAge = f.MaxSourceAge; slices.ContainsFunc(group.sources, func(s Source) bool { return s.timePath != nil }) {
+		if group.chainTime, err = f.Client.GetChainTime(ctx); err != nil {
+			return 0, err
+		}
+	}
+	median, failures, err := group.fetchMedian(ctx)
 	if f.failedCount += len(failures); err == nil && len(failures) > 0 {
 		f.Logger.Warn("a minority of the sources failed", "error", service.FormatError(errors.Join(failures...)))
 	}
@@ -61,11 +103,15 @@ func (f *Feed) fetchMedian(ctx context.Context, sources []Source) (float64, erro
 }
 
 func (f *Feed) updatePrice(ctx context.Context) error {
-	price, err := f.fetchMedian(ctx, f.PriceSources)
-	if err != nil {
+	if f.priceChanges == nil {
+		f.priceChanges = make([]change, len(f.PriceSources))
+	}
+	price, err := f.fetchMedian(ctx, sourceGroup{sources: f.PriceSources, changes: f.priceChanges, maxSpread: maxPriceSpread})
+	if f.sourcePrice = price; err != nil {
 		return fmt.Errorf("read the price: %w", err)
 	}
-	if math.Abs(price-f.reportedPrice) < f.Deviation*f.reportedPrice && time.Since(f.reportTime) < f.Heartbeat {
+	isReplaced := f.contractPrice != f.answeredPrice && isDeviating(price, f.contractPrice, f.Deviation)
+	if !isReplaced && !isDeviating(price, f.reportedPrice, f.Deviation) && time.Since(f.reportTime) < f.Heartbeat {
 		return nil
 	}
 	amount := big.NewInt(int64(math.Round(price * math.Pow10(lend.TokenDecimals))))
@@ -84,7 +130,7 @@ func (f *Feed) updateFeeRate(ctx context.Context) error {
 	if len(f.FeeRateSources) == 0 {
 		return nil
 	}
-	median, fetchErr := f.fetchMedian(ctx, f.FeeRateSources)
+	median, fetchErr := f.fetchMedian(ctx, sourceGroup{sources: f.FeeRateSources})
 	currentRate, bounds, readErr := f.Client.GetFeeRate(ctx)
 	err := errors.Join(fetchErr, readErr)
 	if feeRate := uint16(min(max(math.Ceil(median), float64(bounds.Min)), float64(bounds.Max))); err == nil && feeRate != currentRate {

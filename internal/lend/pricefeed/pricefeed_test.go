@@ -92,6 +92,75 @@ func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 	}
 }
 
+func TestFrozenSourcesAreNotReported(t *testing.T) {
+	node, ctx := lendtest.NewNode(t), t.Context()
+	feed := newFeed(t, node, node.Accounts[0].Key)
+	untimed, setUntimed := startSource(t)
+	timed, setTimed := startSource(t)
+	timed, err := ParseSource(timed.url.String() + ".0,data.0.last.1")
+	require.NoError(t, err)
+	feed.PriceSources, feed.MaxSourceAge = []Source{untimed, timed}, DefaultMaxSourceAge
+	now, err := feed.Client.GetChainTime(ctx)
+	require.NoError(t, err)
+	setUntimed("49000")
+	for _, timestamp := range []string{fmt.Sprint(now.Unix()), fmt.Sprint(now.UnixMilli()), fmt.Sprintf(`"%d"`, now.UnixNano()), now.Format(`"` + time.RFC3339 + `"`)} {
+		setTimed("[49000, " + timestamp + "]")
+		_, err = feed.RunRound(ctx)
+		require.NoError(t, err)
+	}
+	feed.reportTime, feed.priceChanges[0].readTime = time.Time{}, time.Now().Add(-2*DefaultMaxSourceAge)
+	_, err = feed.RunRound(ctx)
+	require.ErrorContains(t, err, "it is frozen")
+	setUntimed("49001")
+	node.AdvanceTime(2 * DefaultMaxSourceAge)
+	_, err = feed.RunRound(ctx)
+	require.ErrorContains(t, err, "its timestamp is")
+	require.NotContains(t, err.Error(), "frozen")
+	require.Equal(t, 1, feed.reportCount)
+}
+
+func TestOneOfTwoAnsweringSourcesCannotMoveThePrice(t *testing.T) {
+	node := lendtest.NewNode(t)
+	feed := newFeed(t, node, node.Accounts[0].Key)
+	for _, value := range []string{"49000", "40000", "null"} {
+		source, setValue := startSource(t)
+		feed.PriceSources = append(feed.PriceSources, source)
+		setValue(value)
+	}
+	_, err := feed.RunRound(t.Context())
+	require.ErrorContains(t, err, "no majority of the 3 sources agrees")
+	require.Zero(t, feed.reportCount)
+}
+
+func TestForeignPriceIsAnsweredOnceAndBecomesAProblem(t *testing.T) {
+	node, ctx := lendtest.NewNode(t), t.Context()
+	feed := newFeed(t, node, node.Accounts[0].Key)
+	source, setValue := startSource(t)
+	feed.PriceSources = []Source{source}
+	runRounds := func() (problems []string) {
+		for range 3 {
+			report, err := feed.RunRound(ctx)
+			require.NoError(t, err)
+			problems = report.Problems
+		}
+		return problems
+	}
+	setValue("49000")
+	runRounds()
+	_, err := feed.Client.SetPrice(ctx, lend.NewAmount(45_000))
+	require.NoError(t, err)
+	require.Empty(t, runRounds())
+	requirePrice(t, feed, "49000")
+
+	_, err = feed.Client.SetPriceQuorum(ctx, 2)
+	require.NoError(t, err)
+	setValue("45000")
+	require.Empty(t, runRounds())
+	feed.divergenceTime = feed.divergenceTime.Add(-2 * maxDivergenceTime)
+	require.Equal(t, []string{"the contract's price differs from that of the sources: too few feeds agree"}, runRounds())
+	require.Equal(t, 3, feed.reportCount)
+}
+
 // receiptLosingNode executes each transaction, and returns an error instead of its receipt while losesReceipts is set.
 type receiptLosingNode struct {
 	*lendtest.Node
@@ -122,12 +191,12 @@ func TestFeedReportsAgainAfterAnUnknownOutcome(t *testing.T) {
 
 func TestTextAfterTheDocumentIsAnError(t *testing.T) {
 	for _, body := range []string{"50,000.12", "50 000", "404 page not found", strings.Repeat(" ", maxBodyBytes-2) + "50000"} {
-		_, err := Source{}.decodeValue(strings.NewReader(body))
+		_, err := Source{}.decodeReading(strings.NewReader(body))
 		require.ErrorContains(t, err, "expected JSON", "body %.20q", body)
 	}
-	value, err := Source{}.decodeValue(strings.NewReader(" 50000.12\r\n"))
+	value, err := Source{}.decodeReading(strings.NewReader(" 50000.12\r\n"))
 	require.NoError(t, err)
-	require.Equal(t, 50000.12, value)
+	require.Equal(t, 50000.12, value.value)
 }
 
 func TestErrorOfASourceOmitsItsQuery(t *testing.T) {
@@ -135,7 +204,7 @@ func TestErrorOfASourceOmitsItsQuery(t *testing.T) {
 	defer server.Close()
 	source, err := ParseSource(server.URL + "/?key=secret")
 	require.NoError(t, err)
-	_, _, err = fetchMedian(t.Context(), []Source{source})
+	_, _, err = sourceGroup{sources: []Source{source}}.fetchMedian(t.Context())
 	require.ErrorContains(t, err, "source 1")
 	require.NotContains(t, err.Error(), "secret")
 }
@@ -145,7 +214,9 @@ func FuzzDecodeValue(f *testing.F) {
 		f.Add("a.0", body)
 	}
 	f.Fuzz(func(t *testing.T, path, body string) {
-		value, err := Source{path: strings.Split(path, ".")}.decodeValue(strings.NewReader(body))
-		require.Equal(t, err == nil, value > 0 && value <= maxValue)
+		for _, timePath := range [][]string{nil, strings.Split(path, ".")} {
+			read, err := Source{path: strings.Split(path, "."), timePath: timePath}.decodeReading(strings.NewReader(body))
+			require.Equal(t, err == nil, read.value > 0 && read.value <= maxValue)
+		}
 	})
 }
