@@ -45,10 +45,10 @@ type Liquidator struct {
 // round is the state of one call of RunRound.
 type round struct {
 	*Liquidator
-	// refusedAccounts are not tried again in this round, so that they cannot keep the others waiting.
-	refusedAccounts map[common.Address]bool
-	batchLength     int
-	isApproved      bool
+	// refusals holds the reason for each account that is not tried again in this round, so that it cannot keep the others waiting.
+	refusals    map[common.Address]string
+	batchLength int
+	isApproved  bool
 	// balance and liquidatableCount are those of the first plan, and problems those of the last.
 	balance           *big.Int
 	liquidatableCount int
@@ -69,7 +69,7 @@ func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 		return service.Report{}, err
 	}
 	scanTime := time.Since(startTime)
-	r := &round{Liquidator: l, refusedAccounts: make(map[common.Address]bool), batchLength: maxBatchLength}
+	r := &round{Liquidator: l, refusals: make(map[common.Address]string), batchLength: maxBatchLength}
 	if err = r.clearLoans(ctx); r.balance == nil {
 		return service.Report{}, err
 	}
@@ -111,14 +111,20 @@ func (r *round) planSeizures(ctx context.Context) (*plan, error) {
 		r.balance, r.liquidatableCount = balance, len(loans)
 	}
 	maxCount := r.batchLength * maxPendingBatches
+	var refused []common.Address
 	for _, l := range loans {
-		if len(p.seizures) < maxCount && !r.refusedAccounts[l.account] {
+		if _, isRefused := r.refusals[l.account]; isRefused {
+			refused = append(refused, l.account)
+		} else if len(p.seizures) < maxCount {
 			p.addLoan(l)
 		}
 	}
 	p.seizures = p.seizures[:min(len(p.seizures), maxCount)]
 	if r.problems = nil; p.unfundedCount > 0 {
 		r.problems = []string{fmt.Sprintf("the balance of %s is too low for %d positions", lend.FormatAmount(balance), p.unfundedCount)}
+	}
+	if len(refused) > 0 {
+		r.problems = append(r.problems, fmt.Sprintf("%d positions stay liquidatable after a refused seizure, including %s: %s", len(refused), refused[0], r.refusals[refused[0]]))
 	}
 	return p, nil
 }
@@ -155,7 +161,7 @@ func (r *round) recordOutcome(receipt *types.Receipt, owners []common.Address, r
 	if receipt.Status != types.ReceiptStatusSuccessful {
 		refusalCounts["out of gas"] += len(owners)
 		if len(owners) == 1 {
-			r.refusedAccounts[owners[0]] = true
+			r.refusals[owners[0]] = "out of gas"
 		} else {
 			r.batchLength = min(r.batchLength, len(owners)/2)
 		}
@@ -165,6 +171,6 @@ func (r *round) recordOutcome(receipt *types.Receipt, owners []common.Address, r
 	r.seizureCount += len(owners) - len(refusals)
 	for index, refusal := range refusals {
 		refusalCounts[refusal.Name]++
-		r.refusedAccounts[owners[index]], r.book.staleAccounts[owners[index]] = true, true
+		r.refusals[owners[index]], r.book.staleAccounts[owners[index]] = refusal.Name, true
 	}
 }

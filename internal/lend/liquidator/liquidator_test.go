@@ -1,6 +1,7 @@
 package liquidator_test
 
 import (
+	"math/big"
 	"slices"
 	"testing"
 	"time"
@@ -93,6 +94,39 @@ func TestRefusedPositionIsReadAgainAndDoesNotBlockOthers(t *testing.T) {
 	}
 	f.runHealthyRound(1, 0)
 	require.Zero(t, f.runHealthyRound(1, 0))
+}
+
+func TestSeizureNeedsOnlyItsExactRepayment(t *testing.T) {
+	for bonusBps, balance := range map[uint16]int64{0: 21_127, 500: 20_121} {
+		f, ctx := newFixture(t), t.Context()
+		risk, err := f.operator.GetParameters(ctx)
+		require.NoError(t, err)
+		risk.LiquidationBonusBps = bonusBps
+		f.requireSuccess(f.operator.SetParameters(ctx, risk))
+		f.openLoan(0, 35_000, 51_234_567, 48_765_433)
+		f.fundLiquidator(balance)
+		f.requireSuccess(f.operator.SetPrice(ctx, big.NewInt(41_234_560_000)))
+		_, err = f.liquidator.RunRound(ctx)
+		require.NoError(t, err)
+		f.requireDepositCounts(1)
+	}
+}
+
+func TestPositionThatStaysLiquidatableAfterARefusalIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	f.openLoan(0, 35_000, coin)
+	f.fundLiquidator(100_000)
+	f.requireSuccess(nil, f.operator.ApproveBudget(t.Context(), lend.NewAmount(100_000)))
+	f.setPrice(35_000)
+	f.beforeTransaction = func(original *types.Transaction) *types.Transaction {
+		return types.MustSignNewTx(f.Accounts[0].Key, f.Verifier().Signer(), &types.DynamicFeeTx{
+			Nonce: original.Nonce(), GasFeeCap: original.GasFeeCap(), Gas: 100_000, To: original.To(), Data: original.Data(),
+		})
+	}
+	report, err := f.liquidator.RunRound(t.Context())
+	require.NoError(t, err)
+	require.Len(t, report.Problems, 1)
+	require.Contains(t, report.Problems[0], "1 positions stay liquidatable after a refused seizure")
 }
 
 // addEmptyPositions lists count further accounts, each with a deposit and no debt.

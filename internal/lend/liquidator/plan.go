@@ -31,6 +31,19 @@ func (t terms) convertValue(satoshis uint64, numerator, denominator int64) *big.
 	return amount.Div(amount, big.NewInt(btcutil.SatoshiPerBitcoin*denominator))
 }
 
+// computeRepayment returns what the seizure of a whole deposit of satoshis costs, rounded up.
+func (t terms) computeRepayment(satoshis uint64) *big.Int {
+	denominator := big.NewInt(btcutil.SatoshiPerBitcoin * (bpsScale + int64(t.risk.LiquidationBonusBps)))
+	amount := new(big.Int).SetUint64(satoshis)
+	amount.Mul(amount, t.price).Mul(amount, big.NewInt(bpsScale)).Add(amount, denominator).Sub(amount, common.Big1)
+	return amount.Div(amount, denominator)
+}
+
+// selectMin returns a copy of the smallest of amounts.
+func selectMin(amounts ...*big.Int) *big.Int {
+	return new(big.Int).Set(slices.MinFunc(amounts, (*big.Int).Cmp))
+}
+
 func (t terms) isLiquidatable(debt *big.Int, collateral uint64) bool {
 	return collateral > 0 && debt.Cmp(t.convertValue(collateral, int64(t.risk.LiquidationThresholdBps), bpsScale)) > 0
 }
@@ -52,7 +65,7 @@ func (t terms) listLiquidatableLoans(b *book) (loans []*loan) {
 type plan struct {
 	terms
 	minRepayment *big.Int
-	// budget is what the seizures leave, even if each costs its MaxRepayment.
+	// budget is what the seizures leave.
 	budget   *big.Int
 	seizures []contracts.Seizure
 	// owners has the account of each of seizures.
@@ -61,23 +74,25 @@ type plan struct {
 	unfundedCount int
 }
 
-// addLoan seizes the largest deposits that the budget covers, until l is healthy. No seizure costs more than the debt
-// or the deposit's market value.
+// addLoan seizes the largest deposits that the budget covers, until l is healthy. A seizure may cost more than planned if the
+// price or the debt has risen, but not more than the deposit's market value.
 func (p *plan) addLoan(l *loan) {
 	debt, collateral, isUnfunded := new(big.Int).Set(l.debt), l.collateral, false
 	for _, d := range l.deposits {
-		maxRepayment := slices.MinFunc([]*big.Int{p.convertValue(d.value, 1, 1), lend.AddInterestMargin(debt)}, (*big.Int).Cmp)
-		if maxRepayment.Cmp(p.minRepayment) < 0 {
+		fullRepayment := p.computeRepayment(d.value)
+		repayment := selectMin(fullRepayment, debt)
+		if repayment.Cmp(p.minRepayment) < 0 {
 			break
 		}
-		if maxRepayment.Cmp(p.budget) > 0 {
+		if repayment.Cmp(p.budget) > 0 {
 			isUnfunded = true
 			continue
 		}
-		p.budget.Sub(p.budget, maxRepayment)
+		marketValue := p.convertValue(d.value, 1, 1)
+		maxRepayment := selectMin(marketValue.Add(marketValue, common.Big1), lend.AddInterestMargin(debt), p.budget) // The sum rounds up.
 		p.seizures, p.owners = append(p.seizures, contracts.Seizure{OutputId: d.outputID, MaxRepayment: maxRepayment}), append(p.owners, l.account)
-		// The contract rounds the repayment up, so this debt is never too high.
-		debt.Sub(debt, p.convertValue(d.value, bpsScale, bpsScale+int64(p.risk.LiquidationBonusBps))).Sub(debt, common.Big1)
+		p.budget.Sub(p.budget, repayment)
+		debt.Sub(debt, repayment)
 		if collateral -= d.value; !p.isLiquidatable(debt, collateral) {
 			return
 		}
