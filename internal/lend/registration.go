@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// RegistrationPageLength is the most accounts that one ListRegisteredAccounts call returns.
-	RegistrationPageLength = 256
+	// RegistrationPageLength is the most accounts that one ListRegisteredAccounts call returns. A verified
+	// read of that many takes a third of the gas limit of a transaction.
+	RegistrationPageLength = 2048
 	// NativeDecimals is the number of decimal places of the native token, which pays for gas.
 	NativeDecimals = 18
 )

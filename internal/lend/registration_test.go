@@ -2,6 +2,7 @@ package lend_test
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 	"time"
 
@@ -99,9 +100,14 @@ func TestRegisteredAccountsSpanPages(t *testing.T) {
 		expected = append(expected, common.BigToAddress(big.NewInt(index+1)))
 	}
 	f.requireSuccess(f.thirdParty.RegisterAccounts(t.Context(), expected[:150]))
-	f.requireSuccess(f.thirdParty.RegisterAccounts(t.Context(), expected[100:]))
+	for accounts := range slices.Chunk(expected[100:], 256) {
+		f.requireSuccess(f.thirdParty.RegisterAccounts(t.Context(), accounts))
+	}
 	f.requireRevert("ZeroAccount")(f.thirdParty.RegisterAccounts(t.Context(), []common.Address{{}}))
 	accounts, err := f.operator.ListAllRegisteredAccounts(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, accounts)
+	accounts, err = f.operator.NewVerifiedReader().ListAllRegisteredAccounts(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expected, accounts)
 }

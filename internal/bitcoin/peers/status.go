@@ -107,10 +107,15 @@ func (s Status) GetMinFeeRate() int64 {
 
 // GetMinFeeRate returns the lowest Status.GetMinFeeRate of the peers that have named one, or else 0.
 // A peer without a fee filter has a minimum too, so it does not lower the result.
-func (s *Set) GetMinFeeRate() (lowest int64) {
+func (s *Set) GetMinFeeRate() int64 { return s.findLowestFilter().GetMinFeeRate() }
+
+// GetFeeFilter returns the fee filter from which GetMinFeeRate derives. That peer refuses every transaction below it.
+func (s *Set) GetFeeFilter() int64 { return s.findLowestFilter().FeeFilter }
+
+func (s *Set) findLowestFilter() (lowest Status) {
 	for _, p := range s.peers {
-		if rate := p.getStatus().GetMinFeeRate(); rate > 0 && (lowest == 0 || rate < lowest) {
-			lowest = rate
+		if status := p.getStatus(); status.GetMinFeeRate() > 0 && (lowest.FeeFilter == 0 || status.FeeFilter < lowest.FeeFilter) {
+			lowest = status
 		}
 	}
 	return lowest

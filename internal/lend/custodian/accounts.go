@@ -2,9 +2,11 @@ package custodian
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -24,9 +26,9 @@ type registry struct {
 }
 
 // listRegistrations extends state.RegisteredAccounts from verified receipts, so that no node can add an account. A receipt
-// costs gas, so the node is first asked whether there is a new one.
+// costs gas, so the node is first asked whether there is a new one. Anyone can register, so it stops after searchTimePerRound.
 func (c *custodian) listRegistrations(ctx context.Context, s session) error {
-	for {
+	for startTime := time.Now(); time.Since(startTime) < c.searchTime; {
 		startIndex := len(c.state.RegisteredAccounts)
 		if reported, err := s.lend.ListRegisteredAccounts(ctx, startIndex); err != nil || len(reported) == 0 {
 			return err
@@ -40,6 +42,7 @@ func (c *custodian) listRegistrations(ctx context.Context, s session) error {
 			return nil
 		}
 	}
+	return fmt.Errorf("a backlog remains after account %d", len(c.state.RegisteredAccounts))
 }
 
 // reloadAccounts reads AccountsPath if the file has changed. On failure the previous accounts stay.
@@ -85,7 +88,8 @@ func (c *custodian) watchAccounts(accounts []common.Address) {
 			c.registry.ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
 		}
 		if !c.state.IsWatched[account] && c.state.Cursor.Height > c.Network.External.Pin().Height {
-			c.state.Searches[account] = &search{Height: c.state.Cursor.Height}
+			c.state.Searches[account] = &search{Height: c.state.Cursor.Height, Sequence: c.state.SearchCount}
+			c.state.SearchCount++
 		}
 		c.state.IsWatched[account] = true
 	}

@@ -104,11 +104,15 @@ type custodian struct {
 	openPayouts map[bitcoin.OutputID]*payout
 	// watchedOutputs holds the outputs of this round's open payouts, announced or not.
 	watchedOutputs map[bitcoin.OutputID]bool
-	// timeSlice is roundTimeSlice, except in tests that count the effects of whole rounds.
-	timeSlice time.Duration
+	backlogScan    backlogScan
+	walletSearch   walletSearch
+	// timeSlice is roundTimeSlice and searchTime is searchTimePerRound, except in tests that count the effects of whole rounds.
+	timeSlice, searchTime time.Duration
+	// maxSearchBatchCount is the constant of that name, except in tests.
+	maxSearchBatchCount int
 	// rebroadcastTip is the scanned tip of the last rebroadcast.
 	rebroadcastTip *headertree.Node
-	// hasCurrentContract is set once a verified receipt has shown lend.ContractVersion.
+	// hasCurrentContract is set once a verified receipt has shown at least lend.FixedPaymentVersion.
 	hasCurrentContract bool
 	// hasUnsavedFees means that a child was sent since the last save.
 	hasUnsavedFees bool
@@ -180,8 +184,8 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		return nil, err
 	}
 	c := &custodian{
-		timeSlice: roundTimeSlice,
-		Config:    config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
+		timeSlice: roundTimeSlice, searchTime: searchTimePerRound, maxSearchBatchCount: maxSearchBatchCount,
+		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		depositByOutpoint: make(map[wire.OutPoint]*deposit),
 		status:            status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
 	}
@@ -211,6 +215,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	if script := c.getWalletScript(); c.state.FeeWallet == nil || !c.state.FeeWallet.HasScript[string(script)] {
 		c.state.FeeWallet = wallet.New(c.Network.ExternalParams, script)
 	}
+	c.walletSearch.Height = c.state.Cursor.Height
 	c.publishStatus()
 	return c, c.reloadAccounts()
 }
@@ -289,6 +294,7 @@ func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	c.tracker.DisconnectBlocks(forkHeight)
 	c.state.FeeWallet.DisconnectBlocks(forkHeight)
+	c.walletSearch.disconnectBlocks(forkHeight)
 	c.state.truncateRescans(forkHeight)
 	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
 	maps.DeleteFunc(c.state.Spends, func(_ bitcoin.OutputID, s *spend) bool { return s.Height > forkHeight })

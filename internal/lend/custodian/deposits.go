@@ -1,6 +1,7 @@
 package custodian
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -46,13 +47,27 @@ func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.T
 		if !isRegistered || !isSelected(owner.Account) {
 			continue
 		}
-		outpoint := wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}
-		spentHeight := c.state.DepositOutputs[outpoint].SpentHeight
-		c.state.DepositOutputs[outpoint] = depositOutput{height, spentHeight}
-		if c.depositByOutpoint[outpoint] == nil {
-			d := &deposit{Outpoint: outpoint, Owner: owner, Height: height}
-			c.state.Deposits, c.depositByOutpoint[outpoint] = append(c.state.Deposits, d), d
+		c.queueClaim(&deposit{Outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, Owner: owner, Height: height})
+	}
+}
+
+// recordSurplus queues the claim of what a mined payment returns to account, which need not be registered.
+func (c *custodian) recordSurplus(height bitcoin.Height, payment *wire.MsgTx, account common.Address) {
+	for _, scheme := range c.schemes {
+		script := scheme.BuildOutputScript(account)
+		for vout, output := range payment.TxOut {
+			outpoint := wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)}
+			if _, isKnown := c.state.DepositOutputs[outpoint]; !isKnown && bytes.Equal(output.PkScript, script) {
+				c.queueClaim(&deposit{Outpoint: outpoint, Owner: owner{account, scheme.KeyVersion}, Height: height})
+			}
 		}
+	}
+}
+
+func (c *custodian) queueClaim(d *deposit) {
+	c.state.DepositOutputs[d.Outpoint] = depositOutput{d.Height, c.state.DepositOutputs[d.Outpoint].SpentHeight}
+	if c.depositByOutpoint[d.Outpoint] == nil {
+		c.state.Deposits, c.depositByOutpoint[d.Outpoint] = append(c.state.Deposits, d), d
 	}
 }
 
@@ -157,11 +172,13 @@ func (c *custodian) checkContractVersion(ctx context.Context, s session) error {
 	if c.hasCurrentContract {
 		return nil
 	}
-	if read := c.status.contract; read != nil && read.version < lend.ContractVersion {
+	if read := c.status.contract; read != nil && read.version < lend.FixedPaymentVersion {
 		return lend.CheckVersion(read.version) // That costs no gas.
 	}
-	if err := s.lend.NewVerifiedReader().CheckProgramVersion(ctx); err != nil {
+	if version, err := s.lend.NewVerifiedReader().GetVersion(ctx); err != nil {
 		return err
+	} else if version < lend.FixedPaymentVersion {
+		return lend.CheckVersion(version)
 	}
 	c.hasCurrentContract = true
 	return nil

@@ -95,14 +95,14 @@ func (c *custodian) computeChildFee(p *payout) int64 {
 	parentBytes := int64(3*parent.SerializeSizeStripped()+parent.SerializeSize()+3) / 4
 	packageBytes := parentBytes + childVirtualBytes
 	// Rates are in satoshis per 1,000 virtual bytes.
-	rate, filterRate := 1000*parentFee/parentBytes, c.Chain.GetMinFeeRate()
+	rate := 1000 * parentFee / parentBytes
 	if p.Relay.Child != nil {
 		rate = 1000 * (parentFee + p.Relay.ChildFee) / packageBytes
 	}
-	targetRate := max(filterRate, 1000*c.Fees.MinFeeRate)
+	targetRate := max(c.Chain.GetMinFeeRate(), 1000*c.Fees.MinFeeRate)
 	if c.state.Cursor.Height >= p.Relay.ChildHeight {
 		targetRate = max(targetRate, 2*rate)
-	} else if filterRate <= rate {
+	} else if c.Chain.GetFeeFilter() <= rate {
 		return p.Relay.ChildFee
 	}
 	// BIP 125 requires a replacement to pay for its own relay too.

@@ -4,17 +4,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/mempool"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
 	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/keystore"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/spending"
+	"github.com/pinchain/pinchain/internal/node/anchor/publisher"
 )
 
 const (
@@ -172,4 +177,29 @@ func TestPaymentThatAReorgRemovesStartsAgainWithoutAChild(t *testing.T) {
 	f.reorganizeChain(fork)
 	require.Equal(t, []*wire.MsgTx{payment}, f.runRounds())
 	require.EqualValues(t, firstChildFee, f.mineUntilChild(payment, childIntervalBlocks))
+}
+
+func TestPaymentAtTheFeeFilterGetsNoChildBeforeItIsDue(t *testing.T) {
+	f := newFixture(t)
+	f.fundWallet()
+	f.setFeeFilter(1000 * releaseFee / (packageBytes - childVirtualBytes))
+	payment := f.sendRelease()
+	require.EqualValues(t, firstChildFee, f.mineUntilChild(payment, childIntervalBlocks))
+}
+
+func TestNewKeyFindsItsEarlierCoinsButNoSpentOne(t *testing.T) {
+	f := newFixture(t)
+	newKey, _ := btcec.PrivKeyFromBytes(crypto.FromECDSA(f.Accounts[3].Key))
+	walletCoin := wire.NewTxOut(walletCoinValue, publisher.WalletScript(newKey.PubKey()))
+	funding := f.External.NewPayment(f.Pin, walletCoin, walletCoin)
+	f.MineBlocks(40, funding)
+	// The nodes do not know this spend yet.
+	f.chain.SetTip(f.External.MineBlock(f.Pin, bitcointest.NewTransaction([]wire.OutPoint{{Hash: funding.TxHash()}}, wire.NewTxOut(1, payeeScript))))
+	require.NoError(t, f.custodian.runRound(t.Context()))
+	tip := f.External.GetBlock(*f.custodian.state.Cursor.Locator[0])
+	f.config.SingleKeys, f.config.Key = []keystore.Store{keystore.NewMemoryStore(f.config.Key)}, newKey
+	f.restartWithState()
+	f.chain.SetTip(tip)
+	require.NoError(t, f.custodian.runRound(t.Context()))
+	require.EqualValues(t, walletCoinValue, f.custodian.sumWalletCoins())
 }

@@ -97,6 +97,7 @@ func (f *fixture) restartCustodian() {
 	f.custodian, err = newCustodian(f.config)
 	require.NoError(f.t, err)
 	f.defaultTimeSlice, f.custodian.timeSlice = f.custodian.timeSlice, time.Hour // On the real clock, a busy machine would end rounds early.
+	f.custodian.searchTime = time.Hour
 }
 
 // replaceDisk restarts the custodian without its state file.

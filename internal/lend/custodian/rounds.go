@@ -125,6 +125,7 @@ func (r *round) listSteps(ctx context.Context) []func() {
 		requireScan(func() {
 			r.runTask(ctx, registrationTask, taskTimeout, r.listRegistrations)
 			r.runTask(ctx, "search for earlier deposits", taskTimeout, r.searchDeposits)
+			r.runTask(ctx, "search for the fee wallet's coins", taskTimeout, r.searchFeeWallet)
 		}),
 		newStep("record block hashes", func(ctx context.Context, s session) error { return r.tracker.RecordBlockHashes(ctx, s.url, s.node) }),
 		newStep("read the contract", r.readContractStatus),

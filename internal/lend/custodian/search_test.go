@@ -99,3 +99,45 @@ func TestLyingNodeNeitherHidesNorInventsADepositOrAnAccount(t *testing.T) {
 	require.Equal(t, []common.Address{f.operator.Address()}, f.custodian.state.RegisteredAccounts)
 	require.Empty(t, f.custodian.state.Searches)
 }
+
+func TestFloodOfRegistrationsDelaysNoRecentDepositAndIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	newest := lend.NewClient(f.Node, f.config.Deployment, f.Accounts[3].Key)
+	_, old := f.mineDeposit(newest, coin, rescanBlocks)
+	_, recent := f.mineDeposit(f.operator, coin, lend.MinConfirmations)
+	f.runRounds()
+	f.registerOperator()
+	var accounts []common.Address
+	for index := range byte(3 * searchBatchLength) {
+		accounts = append(accounts, common.Address{1, index})
+	}
+	f.requireSuccess(f.borrower.RegisterAccounts(t.Context(), append(accounts, newest.Address())))
+	f.MineBlocks(1)
+	f.custodian.maxSearchBatchCount = 1
+	f.runRounds()
+	f.requireState(lend.DepositCredited, old)
+	f.requireState(lend.DepositCredited, recent)
+	require.Contains(t, f.listProblemNames(2*maxTaskFailureTime), "cannot search for earlier deposits")
+	for range 3 {
+		f.runRounds()
+	}
+	require.NotContains(t, f.listProblemNames(2*maxTaskFailureTime), "cannot search for earlier deposits")
+}
+
+func TestSurplusOfAnUnregisteredAccountIsClaimed(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.writeAccounts("")
+	f.liquidateDeposit(outpoint)
+	payment := f.requirePayment(outpoint)
+	f.MineBlocks(lend.MinConfirmations, payment)
+	f.runRounds()
+	f.requireState(lend.DepositCredited, bitcointest.GetOutpoint(payment, 1))
+}
+
+func TestRecordWithoutTheNewestKeyIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	f.requireSuccess(f.operator.AddCustodianKey(t.Context(), quorumKeys.Set))
+	f.runRounds()
+	require.Equal(t, []string{"outdated deployment record"}, f.listProblemNames(0))
+}

@@ -22,6 +22,8 @@ type state struct {
 	// IsWatched holds the accounts whose deposits the scan records, and Searches those whose earlier deposits may be unknown.
 	IsWatched map[common.Address]bool
 	Searches  map[common.Address]*search
+	// SearchCount is the number of searches so far.
+	SearchCount uint64
 	// KeyCount is the number of key versions with which the last blocks were scanned, or 0 if that is unknown.
 	KeyCount int
 	// Rescans is ascending, and its ranges are disjoint and not empty.
@@ -40,7 +42,7 @@ type state struct {
 	PaymentHeights map[bitcoin.OutputID]bitcoin.Height
 	// RecordedOutcomes holds those of them for which the contract has that block, or can never get it.
 	RecordedOutcomes map[bitcoin.OutputID]bool
-	// FeeWallet has the coins since the first start with Config.Key.
+	// FeeWallet has the coins of Config.Key that the scan or a walletSearch has found.
 	FeeWallet *wallet.Wallet
 }
 

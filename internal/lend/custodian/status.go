@@ -3,6 +3,7 @@ package custodian
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
@@ -66,6 +67,8 @@ type contractStatus struct {
 	// pinAge is the age that the node reported. It does not grow with the clock, because the pin moves during a long round.
 	pinAge, maxPriceAge, maxPinAge time.Duration
 	version                        uint8
+	// recordErr is nil unless the deployment record lacks a key version.
+	recordErr error
 }
 
 // problem is a condition that needs an operator.
@@ -96,6 +99,7 @@ func (s *status) listProblems(now time.Time) (problems []problem) {
 		checkAge("stale pin", s.contract.pinAge, s.contract.maxPinAge)
 		versionErr := lend.CheckVersion(s.contract.version)
 		addProblem(versionErr != nil, "outdated contract", "%v", versionErr)
+		addProblem(s.contract.recordErr != nil, "outdated deployment record", "%v", s.contract.recordErr)
 		addProblem(s.contract.gasBalance.Cmp(s.contract.minGasBalance) < 0, "no gas", "the gas account has %d wei, expected at least %d", s.contract.gasBalance, s.contract.minGasBalance)
 	}
 	if s.totals != nil {
@@ -161,6 +165,13 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 	})
 	reads.Go(func() (err error) { read.version, err = s.lend.GetVersion(ctx); return err })
 	reads.Go(func() (err error) { read.pool, err = s.lend.GetBalance(ctx, c.Deployment.Lend); return err })
+	reads.Go(func() error {
+		if err := c.Deployment.CheckCurrent(ctx, s.node); !errors.Is(err, lend.ErrRecordOutdated) {
+			return err
+		}
+		read.recordErr = lend.ErrRecordOutdated
+		return nil
+	})
 	if err := reads.Wait(); err != nil {
 		return err
 	}

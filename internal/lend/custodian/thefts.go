@@ -138,6 +138,7 @@ func (c *custodian) checkSpend(ctx context.Context, s session, queued spend, ord
 		return nil
 	}
 	delete(c.state.Spends, id)
+	c.recordSurplus(queued.Height, queued.Transaction, order.Account)
 	c.Logger.Info("payment is mined", attributes...)
 	return nil
 }

@@ -270,6 +270,7 @@ func (s *Service) signPayment(ctx context.Context, payment lend.Payment) ([]byte
 	txid := payment.Transaction.TxHash()
 	spend, err := payment.NewSpend(s.schemes)
 	if err != nil {
+		s.status.recordErr = err
 		return nil, err
 	} else if !spend.Scheme.Keys.HasKey(s.Key.PublicKey) {
 		return nil, fmt.Errorf("the signer's key is not in key version %d", payment.KeyVersion)

@@ -214,6 +214,20 @@ func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {
 	require.ErrorContains(t, err, "is not among the deployment's custodian_keys")
 }
 
+func TestPaymentOfAnUnknownKeyVersionIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	id, newKeys := f.creditDeposit(f.operator), lendtest.DeriveKeys(1).Set
+	_, addErr := f.operator.AddCustodianKey(t.Context(), newKeys)
+	_, migrateErr := f.operator.MigrateDeposit(t.Context(), id, 1200)
+	require.NoError(t, errors.Join(addErr, migrateErr))
+	_, err := f.operator.RequestRelease(t.Context(), bitcoin.NewOutputID(wire.OutPoint{Hash: f.announcePayment(f.operator).Transaction.TxHash()}), payeeScript)
+	require.NoError(t, err)
+	payment := f.announcePayment(f.operator)
+	f.anchorHead()
+	require.Error(t, f.requestSignature(payment))
+	require.Contains(t, f.getPage(http.MethodGet, "/healthz", "").Body.String(), "outdated deployment record")
+}
+
 func TestKeyStoreThatRefusesIsAskedOnceInEachExternalBlock(t *testing.T) {
 	f, requestCount := newFixture(t), 0
 	signPSBT := f.config.Key.SignPSBT

@@ -25,8 +25,8 @@ type status struct {
 	// tipTime is the last change of externalHeight, syncTime the last successful round, and limitTime the last refusal by the ledger.
 	tipTime, syncTime, limitTime, warningTime time.Time
 	maxTipAge                                 time.Duration
-	// Each error is the last result of its kind, except that limitErr stays.
-	syncErr, limitErr, keyStoreErr error
+	// Each error is the last result of its kind, except that limitErr and recordErr stay.
+	syncErr, limitErr, keyStoreErr, recordErr error
 
 	superfinalHeight, dailyOutflow uint64
 	signatureCount                 int
@@ -50,6 +50,9 @@ func (s *status) listProblems(now time.Time) (problems []string) {
 	}
 	if s.keyStoreErr != nil {
 		problems = append(problems, "cannot use the key store: "+service.FormatError(s.keyStoreErr))
+	}
+	if s.recordErr != nil {
+		problems = append(problems, "outdated deployment record: "+service.FormatError(s.recordErr))
 	}
 	return problems
 }
