@@ -288,6 +288,21 @@ func TestServicesResumeAfterALongAbsenceBesidePrunedNodes(t *testing.T) {
 	f.requirePayment(outpoint)
 }
 
+func TestPayoutWhoseAnchorIsSkippedIsStillOverdue(t *testing.T) {
+	f := newFixture(t)
+	_, outpoint := f.creditDeposit()
+	f.AnchorHead()
+	f.requestRelease(outpoint)
+	f.AnchorHead()
+	f.PruneHistory()
+	for range 5 {
+		f.AnchorHead()
+	}
+	f.runRounds()
+	require.NotZero(t, f.custodian.tracker.TrustedBlock)
+	require.Contains(t, f.listProblemNames(0), "overdue payouts")
+}
+
 func TestNoResumptionWithoutEveryNodeOrBesideASecondHistory(t *testing.T) {
 	t.Parallel()
 	for name, addFault := range map[string]func(*fixture){

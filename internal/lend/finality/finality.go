@@ -56,6 +56,8 @@ type Tracker struct {
 	trustedCheckpoint []byte
 	// linkedBlocksByURL holds the last result of linkRecentAnchors at each node, while the first pending anchor is unresolved.
 	linkedBlocksByURL map[string][]protocol.Checkpoint
+	// skippedAnchors holds the certified anchors that resumeAfterGap has skipped, by ascending height.
+	skippedAnchors []verify.Anchor
 }
 
 // NewTracker returns a Tracker that continues from anchors, and updates it.

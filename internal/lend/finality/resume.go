@@ -33,7 +33,22 @@ func (t *Tracker) resumeAfterGap(ctx context.Context, url string, node verify.He
 	}
 	t.config.Logger.Warn("every node has pruned the headers after the last accepted anchor; resuming with a recent anchor as --trusted-block", "block", linked[0].Height, "hash", linked[0].BlockHash)
 	t.TrustedBlock = linked[0]
+	for _, anchor := range t.Pending {
+		if count := len(t.skippedAnchors); anchor.Unverified == nil && anchor.Height < linked[0].Height && (count == 0 || anchor.Height > t.skippedAnchors[count-1].Height) {
+			t.skippedAnchors = append(t.skippedAnchors, anchor)
+		}
+	}
 	return t.ResolveAnchors(ctx, node)
+}
+
+// FindFirstAnchor is that of verify.Verifier, but also considers the anchors that this process has skipped. They still date a block.
+func (t *Tracker) FindFirstAnchor(height protocol.Height) (verify.Anchor, bool) {
+	first, isAnchored := t.Verifier.FindFirstAnchor(height)
+	index, _ := slices.BinarySearchFunc(t.skippedAnchors, height, func(a verify.Anchor, height protocol.Height) int { return cmp.Compare(a.Height, height) })
+	if index < len(t.skippedAnchors) && (!isAnchored || t.skippedAnchors[index].ExternalHeight < first.ExternalHeight) {
+		return t.skippedAnchors[index], true
+	}
+	return first, isAnchored
 }
 
 // linkRecentAnchors returns the blocks of the recent anchors, lowest first, if there are several and node shows that they are on one chain.
