@@ -3,6 +3,7 @@ package custodian
 import (
 	"context"
 	"maps"
+	"math/big"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 const (
@@ -63,6 +65,9 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 		if err != nil {
 			return err
 		}
+		if err := s.clearWrittenOffDebts(ctx, positions); err != nil {
+			return err
+		}
 		s.sweep.duration += time.Since(startTime)
 		for _, position := range positions {
 			s.sweep.totals.AddPosition(position)
@@ -77,6 +82,20 @@ func (c *custodian) sweepPositions(ctx context.Context, s session) error {
 		}
 	}
 	return nil
+}
+
+// clearWrittenOffDebts sets the bad debt of each written-off position to 0. The lenders have borne it, so it needs no operator.
+func (s session) clearWrittenOffDebts(ctx context.Context, positions []lend.Position) error {
+	return concurrency.RunParallel(ctx, len(positions), searchRequestCount, func(ctx context.Context, index int) error {
+		if positions[index].BadDebt.Sign() == 0 {
+			return nil
+		}
+		isWrittenOff, err := s.lend.IsWrittenOff(ctx, positions[index].Account)
+		if isWrittenOff {
+			positions[index].BadDebt = new(big.Int)
+		}
+		return err
+	})
 }
 
 // auditPositions records the impairments and restorations of the affected accounts.

@@ -82,8 +82,13 @@ func (c *custodian) compactDeposits() {
 // come first, and among them the recent ones, so neither retries nor a scan of old blocks delay a new deposit.
 func (c *custodian) listDueDeposits(s session) []*deposit {
 	var recent, old []*deposit
+	minConfirmations := bitcoin.Height(lend.MinConfirmations)
+	if read := c.status.contract; read != nil {
+		// The genesis bounds what a node can report.
+		minConfirmations = max(minConfirmations, bitcoin.Height(min(read.minConfirmations, c.Network.External.ConfirmationDepth)))
+	}
 	for _, d := range c.state.Deposits {
-		switch claimHeight := d.Height + lend.MinConfirmations - 1; {
+		switch claimHeight := d.Height + minConfirmations - 1; {
 		case claimHeight+bitcoin.Height(c.Network.External.PinLag) > c.state.Cursor.Height || slices.Contains(d.refusingNodes, s.url):
 		case d.Height+rescanBlocks > c.state.Cursor.Height:
 			recent = append(recent, d)

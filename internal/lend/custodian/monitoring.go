@@ -98,7 +98,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		sendGauge("liquidatable_positions", float64(totals.LiquidatableCount), "Positions above the liquidation threshold.")
 		sendGauge("collateral_satoshis", float64(totals.Collateral), "Sum of the spendable deposits.")
 		sendGauge("debt_tokens", convertUnits(&totals.Debt, lend.TokenDecimals), "Sum of all debts, with interest.")
-		sendGauge("bad_debt_tokens", convertUnits(&totals.BadDebt, lend.TokenDecimals), "Sum of the debts above their collateral's market value.")
+		sendGauge("bad_debt_tokens", convertUnits(&totals.BadDebt, lend.TokenDecimals), "Sum of the debts above their collateral's market value that are not written off.")
 	}
 }
 

@@ -103,3 +103,18 @@ func TestEveryMetricInTheAlertsExists(t *testing.T) {
 		require.Contains(t, response.Body.String(), "\n"+name+" ")
 	}
 }
+
+func TestBadDebtEndsWithItsWriteOff(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	f.requireSuccess(f.operator.OpenVault(ctx, f.operator.Address()))
+	fork := f.Pin
+	f.creditDeposit()
+	f.requireSuccess(f.borrower.Borrow(ctx, lend.NewAmount(1000)))
+	f.reorganizeChain(fork)
+	f.runRounds()
+	require.Contains(t, f.listProblemNames(0), "bad debt")
+	f.requireSuccess(f.operator.WriteOffDebt(ctx, f.borrower.Address()))
+	f.restartWithState()
+	f.runRounds()
+	require.NotContains(t, f.listProblemNames(0), "bad debt")
+}

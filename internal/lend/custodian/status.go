@@ -67,6 +67,8 @@ type contractStatus struct {
 	// pinAge is the age that the node reported. It does not grow with the clock, because the pin moves during a long round.
 	pinAge, maxPriceAge, maxPinAge time.Duration
 	version                        uint8
+	minConfirmations               uint32
+	isPriceDisputed                bool
 	// recordErr is nil unless the deployment record lacks a key version.
 	recordErr error
 }
@@ -96,6 +98,7 @@ func (s *status) listProblems(now time.Time) (problems []problem) {
 	addProblem(s.overduePayoutCount > 0, "overdue payouts", "%d unpaid after %d external blocks", s.overduePayoutCount, lend.OverdueBlocks)
 	if s.contract != nil {
 		checkAge("stale price", now.Sub(s.contract.priceTime), s.contract.maxPriceAge)
+		addProblem(s.contract.isPriceDisputed, "disputed price", "loans and liquidations are stopped")
 		checkAge("stale pin", s.contract.pinAge, s.contract.maxPinAge)
 		versionErr := lend.CheckVersion(s.contract.version)
 		addProblem(versionErr != nil, "outdated contract", "%v", versionErr)
@@ -172,6 +175,8 @@ func (c *custodian) readContractStatus(ctx context.Context, s session) error {
 		read.recordErr = lend.ErrRecordOutdated
 		return nil
 	})
+	reads.Go(func() (err error) { read.minConfirmations, err = s.lend.GetMinConfirmations(ctx); return err })
+	reads.Go(func() (err error) { read.isPriceDisputed, err = s.lend.IsPriceDisputed(ctx); return err })
 	if err := reads.Wait(); err != nil {
 		return err
 	}

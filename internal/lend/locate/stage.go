@@ -12,7 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// coinbaseConfirmations is the contract's replacement of lend.MinConfirmations for a coinbase output.
+// coinbaseConfirmations is the contract's minimum for a coinbase output.
 const coinbaseConfirmations = 100
 
 // Stage is the progress of an output. The first one that applies is reported.
@@ -57,14 +57,16 @@ type Output struct {
 
 	scriptHash [sha256.Size]byte
 	isCoinbase bool
+	// minConfirmations is the contract's minimum for any output.
+	minConfirmations uint32
 }
 
 // CountRequiredConfirmations returns the confirmations at the pin that a claim of o needs.
 func (o *Output) CountRequiredConfirmations() uint32 {
 	if o.isCoinbase {
-		return coinbaseConfirmations
+		return max(coinbaseConfirmations, o.minConfirmations)
 	}
-	return lend.MinConfirmations
+	return o.minConfirmations
 }
 
 // classifyOutput completes o with the node's answers.
@@ -85,6 +87,9 @@ func (s *search) classifyOutput(ctx context.Context, o *Output) (err error) {
 	}
 	parameters, err := s.Reader.GetParameters(ctx)
 	if err != nil {
+		return err
+	}
+	if o.minConfirmations, err = s.Reader.GetMinConfirmations(ctx); err != nil {
 		return err
 	}
 	isRetired := false

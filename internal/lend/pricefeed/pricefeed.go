@@ -23,6 +23,8 @@ const (
 	maxPriceSpread = 0.02
 	// maxDivergenceTime is the time for which the contract's price may differ from the sources', while the other feeds report.
 	maxDivergenceTime = time.Minute
+	// disputeHeartbeat replaces the heartbeat while the contract's price is disputed, because new reports can end that.
+	disputeHeartbeat = 15 * time.Second
 )
 
 // Feed is the work of one account with lend.RolePriceFeed.
@@ -46,6 +48,7 @@ type Feed struct {
 	// divergenceTime is zero, or the time since which the contract's price differs from the sources'.
 	reportTime, divergenceTime time.Time
 	reportCount, failedCount   int
+	isDisputed                 bool
 }
 
 // RunRound implements service.Loop.RunRound.
@@ -60,7 +63,8 @@ func (f *Feed) RunRound(ctx context.Context) (report service.Report, _ error) {
 	}
 	price, priceErr := f.Client.GetPrice(ctx)
 	parameters, parametersErr := f.Client.GetParameters(ctx)
-	if readErr := errors.Join(priceErr, parametersErr); readErr != nil {
+	isDisputed, disputeErr := f.Client.IsPriceDisputed(ctx)
+	if readErr := errors.Join(priceErr, parametersErr, disputeErr); readErr != nil {
 		return report, errors.Join(err, readErr)
 	}
 	units, _ := price.Price.Float64()
@@ -72,6 +76,9 @@ func (f *Feed) RunRound(ctx context.Context) (report service.Report, _ error) {
 	}
 	if price.Age > uint64(parameters.MaxPriceAge) {
 		report.Problems = append(report.Problems, "the contract's price is stale: too few feeds report")
+	}
+	if f.isDisputed = isDisputed; isDisputed {
+		report.Problems = append(report.Problems, "the contract's price is disputed, so loans and liquidations are stopped")
 	}
 	switch {
 	case f.sourcePrice == 0 || !isDeviating(f.sourcePrice, f.contractPrice, maxPriceSpread+f.Deviation):
@@ -111,7 +118,8 @@ func (f *Feed) updatePrice(ctx context.Context) error {
 		return fmt.Errorf("read the price: %w", err)
 	}
 	isReplaced := f.contractPrice != f.answeredPrice && isDeviating(price, f.contractPrice, f.Deviation)
-	if !isReplaced && !isDeviating(price, f.reportedPrice, f.Deviation) && time.Since(f.reportTime) < f.Heartbeat {
+	isDue := time.Since(f.reportTime) >= f.Heartbeat || (f.isDisputed && time.Since(f.reportTime) >= disputeHeartbeat)
+	if !isReplaced && !isDue && !isDeviating(price, f.reportedPrice, f.Deviation) {
 		return nil
 	}
 	amount := big.NewInt(int64(math.Round(price * math.Pow10(lend.TokenDecimals))))
@@ -125,15 +133,17 @@ func (f *Feed) updatePrice(ctx context.Context) error {
 	return nil
 }
 
-// updateFeeRate rounds the rate up, and moves it into the contract's bounds.
+// updateFeeRate rounds the rate up, and moves it into the contract's bounds. The feed's last report counts toward
+// the quorum only while it is fresh, so it is repeated at the heartbeat.
 func (f *Feed) updateFeeRate(ctx context.Context) error {
 	if len(f.FeeRateSources) == 0 {
 		return nil
 	}
 	median, fetchErr := f.fetchMedian(ctx, sourceGroup{sources: f.FeeRateSources})
-	currentRate, bounds, readErr := f.Client.GetFeeRate(ctx)
-	err := errors.Join(fetchErr, readErr)
-	if feeRate := uint16(min(max(math.Ceil(median), float64(bounds.Min)), float64(bounds.Max))); err == nil && feeRate != currentRate {
+	_, bounds, boundsErr := f.Client.GetFeeRate(ctx)
+	last, reportErr := f.Client.GetFeeRateReport(ctx, f.Client.Address())
+	err := errors.Join(fetchErr, boundsErr, reportErr)
+	if feeRate := uint16(min(max(math.Ceil(median), float64(bounds.Min)), float64(bounds.Max))); err == nil && (feeRate != last.FeeRate || float64(last.Age) >= f.Heartbeat.Seconds()) {
 		_, err = f.Client.SetFeeRate(ctx, feeRate)
 	}
 	if err != nil {

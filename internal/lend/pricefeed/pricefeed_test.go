@@ -79,7 +79,7 @@ func TestFeedReportsTheMedianAfterADeviationOrAHeartbeat(t *testing.T) {
 	node.AdvanceTime(2 * time.Hour)
 	problems, err := runRound("48501", "48000", `"NaN"`, "-1")
 	require.ErrorContains(t, err, "1 of 3 sources answered")
-	require.Equal(t, []string{"the contract's price is stale: too few feeds report"}, problems)
+	require.Equal(t, []string{"the contract's price is stale: too few feeds report", "the contract's price is disputed, so loans and liquidations are stopped"}, problems)
 
 	feeSource, setFeeRate := startSource(t)
 	feed.FeeRateSources = []Source{feeSource}
@@ -159,6 +159,27 @@ func TestForeignPriceIsAnsweredOnceAndBecomesAProblem(t *testing.T) {
 	feed.divergenceTime = feed.divergenceTime.Add(-2 * maxDivergenceTime)
 	require.Equal(t, []string{"the contract's price differs from that of the sources: too few feeds agree"}, runRounds())
 	require.Equal(t, 3, feed.reportCount)
+}
+
+func TestFeeRateIsRepeatedAtTheHeartbeatAndADisputeIsAProblem(t *testing.T) {
+	node, ctx := lendtest.NewNode(t), t.Context()
+	feed := newFeed(t, node, node.Accounts[0].Key)
+	priceSource, setPrice := startSource(t)
+	feeSource, setFeeRate := startSource(t)
+	feed.PriceSources, feed.FeeRateSources = []Source{priceSource}, []Source{feeSource}
+	setPrice("49000")
+	setFeeRate("5") // That is the contract's initial rate.
+	for range 2 {
+		node.AdvanceTime(feed.Heartbeat)
+		_, err := feed.RunRound(ctx)
+		require.NoError(t, err)
+		last, err := feed.Client.GetFeeRateReport(ctx, feed.Client.Address())
+		require.NoError(t, err)
+		require.EqualValues(t, []uint64{5, 0}, []uint64{uint64(last.FeeRate), last.Age})
+	}
+	setPrice("10")
+	report, _ := feed.RunRound(ctx)
+	require.Equal(t, []string{"the contract's price is disputed, so loans and liquidations are stopped"}, report.Problems)
 }
 
 // receiptLosingNode executes each transaction, and returns an error instead of its receipt while losesReceipts is set.
