@@ -8,12 +8,15 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const votingPermissionHelp = `
 A validator that cannot prove that its consensus store is current waits for the replies of others that can.
-This command makes it vote without them. Run it as the node's user, while the node is stopped.
-The next start uses the permission up. It covers one epoch, and no copy or backup of it is valid.`
+This command makes it vote without them, once every other validator has started and it has their latest blocks.
+So the validators can start in any order. With --absent it does not wait for the named ones.
+Run it as the node's user, while the node is stopped. The permission lasts until that wait ends.
+It covers one epoch, and no copy or backup of it is valid.`
 
 func init() {
 	recoverCommand.AddCommand(
@@ -26,7 +29,7 @@ func init() {
 				return nil
 			}),
 		newVotingPermissionCommand("resume-from-backup", "Let a validator vote from a restored or moved data directory",
-			"Use it only if too few validators have a current disk. Blocks after the backup may be lost, with their receipts.",
+			"Use it only if too few validators have a current disk. Blocks after the newest backup are lost, with their receipts.",
 			func(height protocol.Height) error {
 				if height == 0 {
 					return errors.New("data_directory has no block: restore a backup first, or use `pinchain recover start-new-chain` to discard the chain")
@@ -37,7 +40,10 @@ func init() {
 }
 
 func newVotingPermissionCommand(name, summary, warning string, checkHeight func(protocol.Height) error) *cobra.Command {
-	var configPath string
+	var (
+		configPath  string
+		absentNames []string
+	)
 	command := &cobra.Command{
 		Use:   name,
 		Short: summary,
@@ -48,14 +54,27 @@ func newVotingPermissionCommand(name, summary, warning string, checkHeight func(
 			if err != nil {
 				return err
 			}
-			epoch, err := node.PermitVoting(config, config.NewLogger(command.ErrOrStderr()), checkHeight)
+			var height protocol.Height
+			epoch, err := node.PermitVoting(config, config.NewLogger(command.ErrOrStderr()), func(validator node.StoppedValidator) ([]quorum.ValidatorIndex, error) {
+				height = validator.Height
+				if err := checkHeight(height); err != nil {
+					return nil, err
+				}
+				absentPeers, err := validator.FindValidators(absentNames)
+				if err != nil {
+					return nil, fmt.Errorf("--absent: %w", err)
+				}
+				return absentPeers, validator.PrepareResumption()
+			})
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "The validator will vote in epoch %d from %s. Start the node.\n", epoch, config.DataDirectory)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "The validator will vote in epoch %d from %s, which ends at block %d. Start the node.\n"+
+				"It waits until every validator that --absent does not name has started.\n", epoch, config.DataDirectory, height)
 			return err
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "node.toml", "configuration file")
+	command.Flags().StringSliceVar(&absentNames, "absent", nil, "names of validators that will not start; any block that only they hold is lost")
 	return command
 }

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
+	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -38,9 +41,45 @@ func (v *validator) isDiskContinuous() (bool, error) {
 	return status == continuity.StatusOriginal, err
 }
 
-// PermitVoting lets the stopped validator of config vote in its latest epoch, which it returns, as if its consensus
-// store were current. checkHeight receives the height of the last stored block, and can refuse.
-func PermitVoting(config Config, logger *slog.Logger, checkHeight func(protocol.Height) error) (_ quorum.Epoch, err error) {
+// StoppedValidator describes the data of a validator in its latest epoch, while PermitVoting has locked it.
+type StoppedValidator struct {
+	Network *protocol.Network
+	// Names is in the order of Network.Validators.
+	Names []string
+	// Height is that of the last stored block.
+	Height protocol.Height
+
+	config Config
+	logger *slog.Logger
+}
+
+// FindValidators returns the indexes of the validators with names.
+func (v StoppedValidator) FindValidators(names []string) (indexes []quorum.ValidatorIndex, err error) {
+	for _, name := range names {
+		index := slices.Index(v.Names, strings.TrimSpace(name))
+		if index < 0 {
+			return nil, fmt.Errorf("epoch %d has no validator named %q, expected one of %s", v.Network.Epoch(), name, strings.Join(v.Names, ", "))
+		}
+		indexes = append(indexes, quorum.ValidatorIndex(index))
+	}
+	return indexes, nil
+}
+
+// PrepareResumption fails unless a network in which every validator has this data could extend its chain.
+func (v StoppedValidator) PrepareResumption() error {
+	directory := v.config.getConsensusDirectory(v.Network.Epoch())
+	err := simplex.PrepareResumption(vfs.Default, directory, v.Network, v.Height+1-v.Network.GetFirstHeight(), v.logger)
+	if errors.Is(err, simplex.ErrNotResumable) {
+		return fmt.Errorf("%s: %w, %d, so no block could follow it; the store is missing or older than the payload log, or the backup is of a node "+
+			"that was catching up, or of a follower of release 0.2.0 or earlier: do not start this node, but restore all of its directories "+
+			"from the newest backup of another validator or an earlier one of its own, and repeat this command", directory, err, v.Height)
+	}
+	return err
+}
+
+// PermitVoting lets the stopped validator of config vote in its latest epoch, which it returns, without a proof that its consensus
+// store is current. The validator first waits for every other one, except those that prepare returns. prepare can also refuse.
+func PermitVoting(config Config, logger *slog.Logger, prepare func(StoppedValidator) (absentPeers []quorum.ValidatorIndex, err error)) (_ quorum.Epoch, err error) {
 	v := &validator{config: config, logger: logger}
 	if err := v.loadIdentity(); err != nil {
 		return 0, err
@@ -65,8 +104,11 @@ func PermitVoting(config Config, logger *slog.Logger, checkHeight func(protocol.
 	if signer == nil {
 		return 0, fmt.Errorf("%s is not a validator key of epoch %d, and a follower needs no permission", config.KeyFile, network.Epoch())
 	}
-	if err := checkHeight(max(v.payloads.Last().Load().Height, network.GetFirstHeight()-1)); err != nil {
+	absentPeers, err := prepare(StoppedValidator{
+		Network: network, Names: v.locator.GetRoster(network).Names, Height: max(v.payloads.Last().Load().Height, network.GetFirstHeight()-1), config: config, logger: logger,
+	})
+	if err != nil {
 		return 0, err
 	}
-	return network.Epoch(), config.LocateContinuity(keys).Permit(network.Epoch())
+	return network.Epoch(), config.LocateContinuity(keys).Permit(network.Epoch(), absentPeers...)
 }

@@ -46,6 +46,8 @@ type Parts struct {
 	Mesh        *p2p.Mesh
 	Observer    *observer.Observer
 	Application consensus.Application
+	// ValidatorNames is in the order of Network.Validators.
+	ValidatorNames []string
 	// PayloadCatalog is that of the payload log.
 	PayloadCatalog *payloadfile.Catalog
 	Pool           *mempool.Pool
@@ -74,10 +76,10 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Signer == nil {
-		return simplex.NewFollower(config), nil
+		return simplex.OpenFollower(config)
 	}
 	config.HasCompleteLog, config.Recovery, config.Continuity = parts.Changes.HasCompleteLog(), parts.Readiness, parts.Config.LocateContinuity(parts.Keys)
-	config.PayloadCatalog = parts.PayloadCatalog
+	config.PayloadCatalog, config.ValidatorNames = parts.PayloadCatalog, parts.ValidatorNames
 	if parts.IsFirstEngine && parts.Network.Epoch() > 0 {
 		config.PreviousDirectory = parts.Config.getConsensusDirectory(parts.Network.Epoch() - 1)
 	}
@@ -91,7 +93,7 @@ func (v *validator) getParts(e *epoch) Parts {
 		Application: e.ordering.Application, Pool: v.path.Pool, Chain: v.chain, Checkpoints: e.checkpoints, Server: v.server, Logger: v.logger,
 		Collectors: e.collectors, FindOldestDuty: func() consensus.Duty { return e.ordering.FindOldestDuty(time.Since(start)) },
 		IsUnfitToLead: v.path.IsUnfitToLead, Changes: e.changes, Readiness: v.readiness, IsFirstEngine: v.getEpoch() == nil,
-		PayloadCatalog: v.payloads.Catalog(),
+		PayloadCatalog: v.payloads.Catalog(), ValidatorNames: e.roster.Names,
 		ObserveLeaderChange: func() {
 			current := e.engine.GetLeadership()
 			v.path.ObserveLeaders(current.Term)

@@ -17,16 +17,19 @@ type disk struct {
 	epoch   quorum.Epoch
 	log     []simplex.Record
 	archive map[protocol.Height]simplex.ArchiveEntry
-	// hasLostVotes is simplex.MachineConfig.HasLostVotes.
-	hasLostVotes bool
+	// logStatus and absentPeers are those of simplex.MachineConfig.
+	logStatus   simplex.LogStatus
+	absentPeers []quorum.ValidatorIndex
 	// payloads holds the delivered payloads from height 1 on.
 	payloads []*protocol.SealedPayload
 	// The payloads from gapStart to gapEnd were skipped, so the host can neither execute nor serve them. Both are 0 without a gap.
 	gapStart, gapEnd protocol.Height
+	// prunedHeight is the highest block that the host does not serve.
+	prunedHeight protocol.Height
 }
 
 func newDisk() *disk {
-	return &disk{archive: make(map[protocol.Height]simplex.ArchiveEntry), hasLostVotes: true}
+	return &disk{archive: make(map[protocol.Height]simplex.ArchiveEntry), logStatus: simplex.LogLost}
 }
 
 func (d *disk) clone() *disk {
@@ -39,7 +42,9 @@ func (d *disk) clone() *disk {
 // The parity of the height chooses between the two.
 func (d *disk) restoreBackup() *disk {
 	restored := d.clone()
-	restored.hasLostVotes = d.hasLostVotes || d.getHeight()%2 == 1
+	if d.getHeight()%2 == 1 {
+		restored.logStatus = simplex.LogLost
+	}
 	return restored
 }
 
@@ -73,7 +78,9 @@ func (d *disk) fillGap(height protocol.Height) bool {
 func (d *disk) getHeight() protocol.Height { return protocol.Height(len(d.payloads)) }
 
 func (d *disk) writeLog(write simplex.WriteLog) {
-	d.hasLostVotes = write.HasLostVotes
+	if d.logStatus = simplex.LogCurrent; write.HasLostVotes {
+		d.logStatus = simplex.LogLost
+	}
 	d.log = slices.DeleteFunc(append(d.log, write.Records...), func(record simplex.Record) bool { return record.View() < write.PruneBelow })
 }
 
@@ -94,7 +101,7 @@ func (d *disk) hasFinalizationAbove(view simplex.View) bool {
 }
 
 func (d *disk) readArchiveEntry(height protocol.Height) (simplex.ArchiveEntry, error) {
-	if entry, found := d.archive[height]; found {
+	if entry, found := d.archive[height]; found && height > d.prunedHeight {
 		return entry, nil
 	}
 	return simplex.ArchiveEntry{}, errkind.ErrUnavailable

@@ -66,6 +66,7 @@ type process struct {
 	undelivered []*simplex.Segment
 	// recovery is nil until the validator votes.
 	recovery *simplex.ReportRecovery
+	census   simplex.ReportCensus
 	// tickAt is the time of the earliest queued tick, if it is in the future.
 	tickAt, deliveryIdleAt time.Duration
 
@@ -79,7 +80,7 @@ type process struct {
 
 func (s *Simulation) addHost(key keyID) *host {
 	h := &host{key: key, disk: newDisk(), backup: newDisk()}
-	h.disk.hasLostVotes = false // The key is unused.
+	h.disk.logStatus = simplex.LogCurrent // RunRestoreSeed covers the first start of an unused key.
 	s.hosts = append(s.hosts, h)
 	s.startHost(h)
 	return h
@@ -114,9 +115,15 @@ func (s *Simulation) startProcess(h *host, previous *process) {
 	p.locator, p.topology = collectors.NewLocator(p.network.ValidatorSet, h.index, s.now), collectors.NewTopology(len(p.signers))
 	p.startApplication(previous)
 	deliveredHeight, _ := p.ordering.Application.LastDelivered()
+	lastDelivered, err := simplex.Archive{ReadEntry: h.disk.readArchiveEntry, ReadPayload: p.ordering.Application.ReadPayload}.ReadFinalizedBlock(deliveredHeight)
+	p.recordViolation(h, err)
+	logStatus := h.disk.logStatus
+	if p.firstUnstartedEpoch > 0 {
+		logStatus = simplex.LogComplete
+	}
 	p.machine = simplex.NewMachine(simplex.MachineConfig{
 		Network: p.network, Signer: p.signers[h.index], Codec: p.codec, Settings: s.config.Settings, MaxDirectBytes: s.config.MaxDirectBytes / s.config.PayloadScale,
-		GetTopology: p.getTopology, HasCompleteLog: p.firstUnstartedEpoch > 0, HasLostVotes: h.disk.hasLostVotes,
+		GetTopology: p.getTopology, LogStatus: logStatus, AbsentPeers: h.disk.absentPeers, LastDelivered: lastDelivered,
 		Seed: s.random.Uint64(), Records: s.shuffleRecords(h.disk.log), DeliveredHeight: deliveredHeight,
 	}, s.now)
 	p.stepAfter(0, simplex.Tick{})
@@ -248,6 +255,8 @@ func (p *process) performEffect(effect simplex.Effect) {
 		}
 		p.path.ObserveLeaders(uint64(effect.Term))
 		p.sendFalseComplaints()
+	case simplex.ReportCensus:
+		p.census = effect
 	case simplex.ReportRecovery:
 		p.recovery = &effect
 		p.host.isVoteLossExposed = p.host.isVoteLossExposed || (effect.IsStalled && p.host.hasLostDisk)

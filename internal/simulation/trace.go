@@ -17,7 +17,7 @@ func formatEffect(effect simplex.Effect) string {
 		return "broadcast " + formatMessage(effect.Message)
 	case simplex.Deliver:
 		return fmt.Sprintf("deliver %d..%d", effect.Segment.FirstHeight(), effect.Segment.LastHeight())
-	case simplex.ReportLeaders, simplex.ReportRecovery:
+	case simplex.ReportLeaders, simplex.ReportRecovery, simplex.ReportCensus:
 		return fmt.Sprintf("%T%+v", effect, effect)
 	default:
 		return fmt.Sprintf("%T", effect)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/devnet"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/operator/netchange"
 	"github.com/pinchain/pinchain/internal/powsim"
@@ -107,7 +108,7 @@ func TestRestoredValidatorBesideALiarDoesNotForkTheChain(t *testing.T) {
 	n.killValidator(1)
 	n.restoreBackup(2, restoredBackup)
 	n.restoreBackup(3, liarBackup)
-	runProgram(t, "pinchain", n.listRecoverArguments(3, "resume-from-backup")...)
+	runProgram(t, "pinchain", append(n.listRecoverArguments(3, "resume-from-backup"), "--absent", layout.ValidatorName(1))...)
 	for _, index := range []int{0, 2, 3} {
 		n.startValidator(index)
 	}

@@ -42,6 +42,7 @@ type Tracker struct {
 	writeCount uint64
 	// isPublished is set once the link and the record's epoch are durable.
 	isPublished bool
+	absentPeers []quorum.ValidatorIndex
 }
 
 // Open compares the record with stored, the mark in the store of epoch.
@@ -56,7 +57,11 @@ func Open(files Files, epoch quorum.Epoch, stored Mark) (*Tracker, error) {
 	default:
 		t.lossCause = t.record.checkStore(epoch, stored)
 	}
-	return t, nil
+	if !t.HasPermission() {
+		return t, nil
+	}
+	t.absentPeers, err = t.record.readAbsentPeers()
+	return t, err
 }
 
 // checkStore accepts a store that is ahead of the record, because a rename is not synced.
@@ -79,6 +84,17 @@ func (t *Tracker) GetLossCause() error { return t.lossCause }
 
 // HasPermission reports whether the proof is an unused result of Files.Permit.
 func (t *Tracker) HasPermission() bool { return t.lossCause == nil && t.record.isPermission() }
+
+// ListAbsentPeers returns the validators that the permission at Open exempts from the wait for all of them.
+func (t *Tracker) ListAbsentPeers() []quorum.ValidatorIndex { return t.absentPeers }
+
+// Permit is Files.Permit for an open tracker.
+func (t *Tracker) Permit() (err error) {
+	if t.record, err = t.files.createPermission(t.epoch, nil); err == nil {
+		t.lossCause = nil
+	}
+	return err
+}
 
 // Commit calls writeStore, which must durably store its argument, and then updates the record. With hasLostVotes it
 // withdraws the proof. Without, it creates a record if there is none. No vote may leave before it returns.

@@ -1,6 +1,7 @@
 package continuity
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,8 +19,9 @@ import (
 const (
 	recordNameFormat = "%d.%d"
 	draftSuffix      = "-draft"
-	// idFileName is the only file of a record.
-	idFileName = "id"
+	// A record has the file idFileName. A permission also has absentFileName, with a JSON list of validator indexes.
+	idFileName     = "id"
+	absentFileName = "absent"
 	// keyNameBytes is the length of the identity key's prefix in a file name.
 	keyNameBytes = 8
 )
@@ -58,16 +60,40 @@ func (f Files) MarkKeyUnused() error {
 	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(f.linkPath))
 }
 
-// Permit makes the next Open in epoch accept any store. The first Commit uses the permission up, and no copy of it is valid.
-func (f Files) Permit(epoch quorum.Epoch) error {
+// Permit makes each Open in epoch accept any store, until the first Commit. No copy of the permission is valid.
+// absentPeers is the later result of Tracker.ListAbsentPeers.
+func (f Files) Permit(epoch quorum.Epoch, absentPeers ...quorum.ValidatorIndex) error {
+	_, err := f.createPermission(epoch, absentPeers)
+	return err
+}
+
+func (f Files) createPermission(epoch quorum.Epoch, absentPeers []quorum.ValidatorIndex) (record, error) {
 	permission, err := f.createDraft()
 	if err != nil {
-		return err
+		return permission, err
+	}
+	content, _ := json.Marshal(absentPeers) // Numbers cannot fail.
+	path := filepath.Join(permission.path, absentFileName)
+	if err := errors.Join(durablefs.ReplaceFile(vfs.Default, path, path+draftSuffix, content), durablefs.SyncDirectory(vfs.Default, permission.path)); err != nil {
+		return permission, err
 	}
 	if permission, err = f.renameRecord(permission, epoch, 0); err != nil {
-		return err
+		return permission, err
 	}
-	return f.publishRecord(permission)
+	return permission, f.publishRecord(permission)
+}
+
+// readAbsentPeers returns none for a permission of release 0.2.0, which lacks the file.
+func (r record) readAbsentPeers() (absentPeers []quorum.ValidatorIndex, err error) {
+	path := filepath.Join(r.path, absentFileName)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(content, &absentPeers)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w; repeat the `pinchain recover` command that wrote it", path, err)
+	}
+	return absentPeers, nil
 }
 
 // MaySkipPermission reports whether a key without a record needs no operator to get its first: it is unused, or it

@@ -37,6 +37,27 @@ type Archive struct {
 	ReadPayload func(protocol.Height) ([]byte, error)
 }
 
+// FinalizedBlock is a block with its own finalization.
+type FinalizedBlock struct {
+	Block        *Block
+	Finalization *Certificate
+}
+
+// ReadFinalizedBlock returns nil if the block at height, or a finalization of that very block, is not stored.
+func (a Archive) ReadFinalizedBlock(height protocol.Height) (*FinalizedBlock, error) {
+	entry, err := a.ReadEntry(height)
+	var payload []byte
+	if err == nil && entry.Finalization != nil {
+		if payload, err = a.ReadPayload(height); err == nil {
+			return &FinalizedBlock{&Block{Header: entry.Header, Payload: payload}, entry.Finalization}, nil
+		}
+	}
+	if errors.Is(err, errkind.ErrUnavailable) {
+		return nil, nil
+	}
+	return nil, err
+}
+
 // ReadSegment answers request with at least one payload, or fails.
 func (a Archive) ReadSegment(request *SegmentRequest) (*Segment, error) {
 	// A request for backfilled blocks fails before it reads payloads, because no rate limit charges a failure.

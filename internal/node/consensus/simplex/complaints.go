@@ -201,7 +201,7 @@ func (m *Machine) isLeaderUnreachable(term leadership.Term) bool {
 		return false
 	}
 	if m.peers[leader].isDisconnected {
-		return !m.recovery.hasCompleteLog || m.isQuorumConnected() // The links of a new epoch may still be opening.
+		return m.recovery.logStatus != LogComplete || m.isQuorumConnected() // The links of a new epoch may still be opening.
 	}
 	l := &m.leaders
 	margin := l.monitor.GetTimeout() / 3

@@ -21,17 +21,19 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// Config describes one validator's engine. All fields but the booleans, PayloadCatalog and RetainedBlocks are required.
+// Config describes one validator's engine. All fields but the booleans, ValidatorNames, PayloadCatalog and RetainedBlocks are required.
 type Config struct {
 	Network *protocol.Network
 	Signer  *quorum.Signer
 	Mesh    *p2p.Mesh
+	// ValidatorNames, unless nil, has the name of each validator for the log.
+	ValidatorNames []string
 	// Directory, on FS, holds the write-ahead log, the finalizations and the evidence.
 	FS        vfs.FS
 	Directory string
 	// PayloadCatalog receives the payloads that are in files of Directory, so that Application need not write them again.
 	PayloadCatalog *payloadfile.Catalog
-	// HasCompleteLog is MachineConfig.HasCompleteLog.
+	// HasCompleteLog selects LogComplete.
 	HasCompleteLog bool
 	// Continuity proves that Directory has the votes of Signer.
 	Continuity continuity.Files
@@ -69,8 +71,11 @@ type Engine struct {
 	transport  *transport
 	leaders    watch.Value[ReportLeaders]
 	activity   watch.Value[[]consensus.Activity]
-	// hasLostVotes and hasLostData are those of MachineConfig.
-	hasLostVotes, hasLostData bool
+	// logStatus and hasLostData are those of MachineConfig.
+	logStatus   LogStatus
+	hasLostData bool
+	// isFirstRecordDue is set until the first write if the key needs no operator to get its first continuity record.
+	isFirstRecordDue bool
 	// deliveredHeight is 0 until the first delivery.
 	deliveredHeight watch.Value[protocol.Height]
 	votedHeight     watch.Value[consensus.VotedHeight]

@@ -26,6 +26,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
@@ -119,6 +120,15 @@ func newTestCluster(t *testing.T, validatorCount int) *testCluster {
 func newEmptyValidator(t *testing.T) *testValidator {
 	files := continuity.Locate(filepath.Join(t.TempDir(), "key.json"), t.TempDir(), make([]byte, ed25519.PublicKeySize))
 	return &testValidator{chain: &hashChain{}, disk: vfs.NewCrashableMem(), continuity: files}
+}
+
+// permitWithout lets the other validators of a new network start without the one at absentIndex.
+func (c *testCluster) permitWithout(absentIndex quorum.ValidatorIndex) {
+	for index, v := range c.validators {
+		if index != int(absentIndex) {
+			require.NoError(c.t, v.continuity.Permit(0, absentIndex))
+		}
+	}
 }
 
 func (c *testCluster) openEngine(index int) *Engine {
@@ -226,10 +236,13 @@ func TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown(t *testing.T) {
 	c.expectHaltUntilRestart()
 }
 
-func TestFirstStartOfAKeyCompletesAQuorum(t *testing.T) {
+// A rollback revives the mark of an unused key, so the mark must not replace the reply of validator 2.
+func TestFirstStartOfAKeyWaitsForAValidatorThatIsDown(t *testing.T) {
 	for name, isKeyUnused := range map[string]bool{"with a record of the unused key": true, "without that record": false} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := newTestCluster(t, 4)
+			c.permitWithout(3)
 			c.startValidators(0, 1, 2)
 			c.waitForBlocks(5, 0, 1, 2)
 			c.cutPower(2)
@@ -238,6 +251,11 @@ func TestFirstStartOfAKeyCompletesAQuorum(t *testing.T) {
 				c.expectHaltUntilRestart()
 				return
 			}
+			c.startValidators(3)
+			isVoting := func() bool { return c.validators[3].engine.GetVotingState() == pinapi.VotingActive }
+			require.Never(t, isVoting, 3*time.Second, time.Millisecond, "validator 3 voted without the reply of validator 2")
+			c.cutPower(3)
+			require.NoError(t, c.validators[3].continuity.Permit(0, 2))
 			c.startValidators(3)
 			c.waitForBlocks(5, 0, 1, 3)
 		})

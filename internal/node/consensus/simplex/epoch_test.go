@@ -14,7 +14,7 @@ func TestFirstProposalOfAnEpochWaitsForTheLinksOfAQuorum(t *testing.T) {
 	h := newHarnessInTermZero(t, &protocol.Network{ValidatorSet: set}, signers)
 	h.self, h.peers[0], h.log = h.peers[0], h.self, nil
 	h.restartMachine()
-	h.machine.recovery.hasCompleteLog = true
+	h.machine.recovery.logStatus = LogComplete
 	h.stepMachine(Connected{h.peers[0]})
 	h.startTerm(1)
 	h.stepMachine(Disconnected{h.peers[1]})

@@ -141,6 +141,21 @@ type ReportRecoveredBlock struct {
 // ReportLostVotes announces that the log lacks a vote of this validator.
 type ReportLostVotes struct{}
 
+// ReportCensus recurs while a validator with LogUnverified or LogPermitted waits for others.
+type ReportCensus struct {
+	// Height is that of the last block which this validator could extend.
+	Height protocol.Height
+	// SilentPeers have reported no height, and PeersAhead one above Height.
+	SilentPeers []quorum.ValidatorIndex
+	PeersAhead  []PeerHeight
+}
+
+// PeerHeight is the finalized height that Peer claims.
+type PeerHeight struct {
+	Peer   quorum.ValidatorIndex
+	Height protocol.Height
+}
+
 func (Send) isEffect()                 {}
 func (Broadcast) isEffect()            {}
 func (WriteLog) isEffect()             {}
@@ -151,5 +166,6 @@ func (ReportEvidence) isEffect()       {}
 func (ReportLeaders) isEffect()        {}
 func (Multicast) isEffect()            {}
 func (ReportRecovery) isEffect()       {}
+func (ReportCensus) isEffect()         {}
 func (ReportLostVotes) isEffect()      {}
 func (ReportRecoveredBlock) isEffect() {}

@@ -48,16 +48,23 @@ func (e *Engine) serveFollower(from quorum.ValidatorIndex, request []byte) ([]by
 }
 
 // Follower is the consensus.Engine of a node that is not a validator. It delivers the blocks that it
-// downloads, after checking their finalization and verifying each as a voter does.
+// downloads, after checking their finalization and verifying each as a voter does. It archives their
+// finalizations as a validator does, without which no network could resume from its backup.
 type Follower struct {
 	config  Config
+	store   *store
 	decoder *Decoder
 	fetcher *peerfetch.Fetcher
 }
 
-// NewFollower registers with config.Mesh, which must not run yet. It needs no Signer and no Directory.
-func NewFollower(config Config) *Follower {
-	return &Follower{config, NewDecoder(config.Network), peerfetch.NewPoller(config.Mesh, openFollowerService(config, nil))}
+// OpenFollower opens the store and registers with config.Mesh, which must not run yet. It needs no Signer.
+func OpenFollower(config Config) (*Follower, error) {
+	store, err := openStore(config.FS, config.Directory, config.Network, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	store.archiveRetention.HeightCount = config.RetainedBlocks
+	return &Follower{config, store, NewDecoder(config.Network), peerfetch.NewPoller(config.Mesh, openFollowerService(config, nil))}, nil
 }
 
 // Run implements consensus.Engine.
@@ -72,6 +79,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		}); err != nil {
 			concurrency.Sleep(ctx, peerPollInterval)
 			continue
+		}
+		if err := f.store.writeArchive(segment); err != nil {
+			return fmt.Errorf("store the finalization of block %d: %w", segment.Finalization.Height, err)
 		}
 		if err := f.deliverPayloads(ctx, parent, segment.Payloads); err != nil && ctx.Err() == nil {
 			return fmt.Errorf("finalized payloads from height %d: %w", height+1, err)
@@ -148,4 +158,4 @@ func (*Follower) WatchVotedHeight() (consensus.VotedHeight, <-chan struct{}) {
 }
 
 // Close implements consensus.Engine.
-func (*Follower) Close() error { return nil }
+func (f *Follower) Close() error { return f.store.Close() }

@@ -67,12 +67,18 @@ func newHarnessInTermZero(t testing.TB, network *protocol.Network, signers []*qu
 	return h
 }
 
-func (h *harness) restartMachine() {
-	h.effects = nil
-	h.machine = NewMachine(MachineConfig{
-		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log, HasLostVotes: h.hasLostVotes,
+func (h *harness) restartMachine() { h.restartMachineWith(func(*MachineConfig) {}) }
+
+func (h *harness) restartMachineWith(editConfig func(*MachineConfig)) {
+	config := MachineConfig{
+		Network: h.network, Signer: h.signers[h.self], Codec: h.decoder.codec, MaxDirectBytes: 1 << 20, Seed: uint64(h.now), Records: h.log,
 		HasLostData: h.hasLostData, Settings: leadership.DefaultSettings(), GetTopology: func() collectors.Topology { return h.topology },
-	}, h.now)
+	}
+	if h.hasLostVotes {
+		config.LogStatus = LogLost
+	}
+	editConfig(&config)
+	h.effects, h.machine = nil, NewMachine(config, h.now)
 	h.stepMachine(Tick{})
 }
 

@@ -29,8 +29,8 @@ type logBuffer struct {
 	writeStartedAt time.Duration
 	// Records below obsoleteBelow may be deleted, and those below prunedBelow have been.
 	obsoleteBelow, prunedBelow View
-	// hasLostVotes is that of the last WriteLog.
-	hasLostVotes bool
+	// writtenStatus is the status at the last WriteLog, or at the start.
+	writtenStatus LogStatus
 
 	// isAnnouncementDue is set after a certificate of a leader change. The latest certificates travel
 	// with the next votes, or alone if no vote is waiting.
@@ -54,15 +54,16 @@ func (m *Machine) logBlock(ref BlockRef, block *Block) {
 
 // flushLog starts the next write. A block waits for its vote, because verification is faster than a second fsync.
 func (m *Machine) flushLog() {
-	l := &m.log
-	hasLostVotes := m.recovery.hasUnboundedLoss()
-	if l.writing == nil && (hasLostVotes != l.hasLostVotes || len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
+	l, status := &m.log, m.recovery.logStatus
+	if status.needsCensus() {
+		l.next.records = slices.DeleteFunc(l.next.records, func(record Record) bool { return record.Vote == nil && record.View() < l.obsoleteBelow })
+	} else if l.writing == nil && (status != l.writtenStatus || len(l.next.votes) > 0 || len(l.next.records) >= maxBufferedRecords) {
 		if l.obsoleteBelow >= l.prunedBelow+pruneStepViews {
 			l.prunedBelow = l.obsoleteBelow
 		}
-		l.writing, l.next, l.hasLostVotes = new(l.next), logBatch{}, hasLostVotes
+		l.writing, l.next, l.writtenStatus = new(l.next), logBatch{}, status
 		l.writeStartedAt = m.now
-		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: hasLostVotes, HasLostData: m.hasLostData()})
+		m.emit(WriteLog{Records: l.writing.records, PruneBelow: l.prunedBelow, HasLostVotes: status == LogLost, HasLostData: m.hasLostData()})
 	}
 	isVoteWaiting := l.writing != nil && len(l.writing.votes)+len(l.next.votes) > 0
 	if l.isAnnouncementDue && !isVoteWaiting {
@@ -94,7 +95,8 @@ func (m *Machine) countDurableVote(vote *Vote) {
 
 // replayLog accepts records in any order. It ignores the nullifications of single views that release
 // 0.1.0 logged: they only forbid finalize votes in term 0, and this release casts none there.
-func (m *Machine) replayLog(records []Record) {
+// It also ignores the votes of another key, which the backup of another validator has. lastDelivered may be nil.
+func (m *Machine) replayLog(records []Record, lastDelivered *FinalizedBlock) {
 	isCurrent := func(ballot Ballot) bool { return ballot.Kind != Nullify || ballot.View.Term() > 0 }
 	var votes []*Vote
 	for _, record := range records {
@@ -107,6 +109,11 @@ func (m *Machine) replayLog(records []Record) {
 			votes = append(votes, record.Vote)
 		}
 	}
+	if lastDelivered != nil {
+		m.restoreFinalizedBlock(lastDelivered)
+	}
+	// The check of a signature takes a pairing, and a vote below the finalized view affects no later one.
+	votes = slices.DeleteFunc(votes, func(vote *Vote) bool { return vote.View >= m.finalized.View && !m.verifyVote(m.self, vote) })
 	m.leaders.monitoredTerm, m.recovery.loggedView = m.getTerm(), m.notarized.View
 	slices.SortFunc(votes, func(a, b *Vote) int {
 		return cmp.Or(cmp.Compare(a.View, b.View), cmp.Compare(a.Height, b.Height), cmp.Compare(a.Kind, b.Kind))
@@ -118,4 +125,14 @@ func (m *Machine) replayLog(records []Record) {
 		m.recordOwnVote(vote)
 		m.countDurableVote(vote)
 	}
+}
+
+// restoreFinalizedBlock also logs the finalization, because the log is pruned below it.
+func (m *Machine) restoreFinalizedBlock(finalized *FinalizedBlock) {
+	certificate := finalized.Finalization
+	if m.needsCertificate(certificate.Ballot) {
+		m.applyCertificate(certificate)
+		m.log.next.records = append(m.log.next.records, Record{Certificate: certificate})
+	}
+	m.logBlock(certificate.BlockRef, finalized.Block)
 }

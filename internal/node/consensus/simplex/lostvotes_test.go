@@ -161,9 +161,9 @@ func TestStoreOfAnEarlierReleaseIsAdoptedOnce(t *testing.T) {
 			require.NoError(t, legacy.db.Set(test.key, protocol.MustEncodeRLP(test.value), pebble.Sync))
 			require.NoError(t, legacy.db.Close())
 			backup := v.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-			for range 2 {
-				require.Equal(t, !test.isAdoptable, c.startsWithLoss(previousDirectory))
-			}
+			require.Equal(t, !test.isAdoptable, c.startsWithLoss(previousDirectory))
+			require.Equal(t, !test.isAdoptable, c.startsWithLoss(previousDirectory, WriteLog{HasLostVotes: !test.isAdoptable}))
+			require.Equal(t, !test.isAdoptable, c.startsWithLoss(previousDirectory))
 			v.disk = backup
 			require.True(t, c.startsWithLoss(previousDirectory))
 		})
@@ -172,6 +172,7 @@ func TestStoreOfAnEarlierReleaseIsAdoptedOnce(t *testing.T) {
 
 func TestPermittedValidatorsResumeFromBackupsOfDifferentAges(t *testing.T) {
 	c := newTestCluster(t, 4)
+	c.permitWithout(3)
 	var backups []*testValidator
 	for index := range 3 {
 		c.startValidators(0, 1, 2)
@@ -183,7 +184,7 @@ func TestPermittedValidatorsResumeFromBackupsOfDifferentAges(t *testing.T) {
 		backups = append(backups, backup)
 	}
 	for index, backup := range backups {
-		require.NoError(t, backup.continuity.Permit(0))
+		require.NoError(t, backup.continuity.Permit(0, 3))
 		c.validators[index] = backup
 	}
 	c.startValidators(0, 1, 2)

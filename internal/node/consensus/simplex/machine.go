@@ -29,16 +29,16 @@ type MachineConfig struct {
 
 	// Records is the content of the log, in any order.
 	Records []Record
-	// HasCompleteLog states that Records has every vote that the key has cast in this epoch. The validator then votes at once.
-	HasCompleteLog bool
-	// HasLostVotes is set unless the log is proven to continue the one that the key last wrote, with a WriteLog.HasLostVotes of false.
-	HasLostVotes bool
-	// IsLossAccepted states that the operator has accepted any loss of votes, so that a certificate which shows one changes nothing.
-	IsLossAccepted bool
+	// LogStatus must be LogLost after a WriteLog with HasLostVotes.
+	LogStatus LogStatus
+	// AbsentPeers are exempt from the census of LogPermitted.
+	AbsentPeers []quorum.ValidatorIndex
 	// HasLostData is that of the last WriteLog. It is set from a loss of votes until DeliveredHeight covers every lost block.
 	HasLostData bool
 	// DeliveredHeight is the height of the application's last durable payload.
 	DeliveredHeight protocol.Height
+	// LastDelivered is the result of Archive.ReadFinalizedBlock for DeliveredHeight. The log lacks it if the node was not voting.
+	LastDelivered *FinalizedBlock
 }
 
 // Machine is the protocol state of one validator. Times are readings of one monotonic clock.
@@ -100,19 +100,19 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 		leaders:    leaderState{monitor: leadership.NewMonitor(config.Settings, set.MaxFaulty(), now)},
 		succession: newSuccessionState(config.Network),
 		pace:       pace{voteAt: -noDeadline},
-		recovery:   newRecovery(config),
-		log:        logBuffer{hasLostVotes: config.HasLostVotes},
+		recovery:   newRecovery(config, now),
+		log:        logBuffer{writtenStatus: config.LogStatus},
 		delivery:   deliveryState{queuedHeight: config.DeliveredHeight, deliveredHeight: config.DeliveredHeight},
 		syncer:     NewSyncer(set, set.Size(), random),
 	}
-	m.replayLog(config.Records)
+	m.replayLog(config.Records, config.LastDelivered)
 	m.postponeStallPoll()
 	return m
 }
 
-func newRecovery(config MachineConfig) recovery {
-	r := recovery{isActive: true, hasCompleteLog: config.HasCompleteLog, isLossAccepted: config.IsLossAccepted}
-	r.hasLostVotes, r.hasLostData = config.HasLostVotes, config.HasLostVotes || config.HasLostData
+func newRecovery(config MachineConfig, now time.Duration) recovery {
+	r := recovery{isActive: true, logStatus: config.LogStatus, hasLostData: config.HasLostData || config.LogStatus == LogLost}
+	r.census = census{absentPeers: config.AbsentPeers, reportedHeights: make(map[quorum.ValidatorIndex]protocol.Height), reportAt: now + censusReportInterval}
 	return r
 }
 

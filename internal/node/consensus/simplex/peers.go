@@ -95,7 +95,7 @@ func (m *Machine) isQuorumConnected() bool {
 // areFirstLinksOpening delays the first proposal of an epoch, which peers that connect later would never receive.
 // The poll of the links covers a lost Connected event.
 func (m *Machine) areFirstLinksOpening() bool {
-	if !m.recovery.hasCompleteLog || m.notarized.View > 0 || m.pace.requestedView > 0 {
+	if m.recovery.logStatus != LogComplete || m.notarized.View > 0 || m.pace.requestedView > 0 {
 		return false
 	}
 	connectedCount := 1

@@ -7,13 +7,38 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
+// LogStatus says how far a validator can rely on its log to hold every vote of its key.
+type LogStatus int
+
+const (
+	// LogCurrent is proven to continue the log that the key last wrote.
+	LogCurrent LogStatus = iota
+	// LogComplete was started in this process, together with the epoch. The validator votes at once.
+	LogComplete
+	// LogUnverified has no proof, but nothing shows a loss: the key is marked as unused, or an earlier release wrote the log.
+	// A rollback revives both, so the validator ends this status only as it would end LogLost, or by its census.
+	LogUnverified
+	// LogPermitted is like LogUnverified, but the operator has accepted any loss, so a certificate that shows one changes nothing.
+	LogPermitted
+	// LogLost may lack any vote. Only a poll of other validators ends this status.
+	LogLost
+	// logLossBounded follows LogPermitted and LogLost, once the peers' certificates bound every lost vote.
+	logLossBounded
+)
+
+// needsCensus reports whether a word from every validator can end s. The log is not written meanwhile, which would use up the permission or the mark.
+func (s LogStatus) needsCensus() bool { return s == LogUnverified || s == LogPermitted }
+
+// hasUnboundedLoss reports whether the validator may have signed certificates that it does not know. Its reply then counts in no poll.
+func (s LogStatus) hasUnboundedLoss() bool { return s == LogLost || s.needsCensus() }
+
 // recovery withholds a validator's votes after a start, because its disk may be old or empty.
 // A first poll of a quorum bounds the views in which a lost vote can exist. The validator waits
 // until the network has finalized a later one, unless a further poll shows that it does not advance.
 type recovery struct {
-	isActive, hasCompleteLog, isLossAccepted bool
-	// hasLostVotes is set until the recovery ends if the log is not proven current, or if a certificate has a vote that it lacks.
-	hasLostVotes bool
+	isActive  bool
+	logStatus LogStatus
+	census    census
 	// hasLostData is set if the node may have shown blocks that it lacks. None is above recoveredRef, once the recovery has ended.
 	hasLostData     bool
 	recoveredRef    BlockRef
@@ -41,11 +66,12 @@ type poll struct {
 }
 
 func (m *Machine) advanceRecovery() {
+	m.advanceCensus()
 	switch r := &m.recovery; {
 	case !r.isActive:
 	case r.barrierView > 0 && m.finalized.View >= r.barrierView:
 		m.finishRecovery(false)
-	case r.hasCompleteLog:
+	case r.logStatus == LogComplete:
 		m.finishRecovery(false)
 	case r.poll != nil && len(r.poll.hasReplied) >= m.getPollThreshold():
 		m.finishPoll()
@@ -61,9 +87,16 @@ func (m *Machine) advanceRecovery() {
 	}
 }
 
-// hasUnboundedLoss reports whether this validator may have signed certificates that it does not know. Its reply then
-// counts in no poll. The certificates of its own first poll bound every lost vote, and so end this state.
-func (r *recovery) hasUnboundedLoss() bool { return r.hasLostVotes && r.barrierView == 0 }
+// boundLoss follows a complete census, or a poll.
+func (r *recovery) boundLoss() {
+	switch r.logStatus {
+	case LogUnverified:
+		r.logStatus = LogCurrent
+	case LogPermitted, LogLost:
+		r.logStatus = logLossBounded
+	default:
+	}
+}
 
 // countRequiredPeers returns how many other validators must reply to one that has lost votes, so that they include
 // f+1 signers of any earlier certificate. A sole validator has too few.
@@ -71,7 +104,7 @@ func countRequiredPeers(set *quorum.Set) int { return set.Size() - set.Quorum() 
 
 // getPollThreshold returns the number of replies that end a poll, with this validator's own.
 func (m *Machine) getPollThreshold() int {
-	if m.recovery.hasUnboundedLoss() {
+	if m.recovery.logStatus.hasUnboundedLoss() {
 		return countRequiredPeers(m.set) + 1
 	}
 	return m.set.Quorum()
@@ -80,8 +113,9 @@ func (m *Machine) getPollThreshold() int {
 // detectLostVote restarts the recovery if certificate proves the disk old: a vote is logged before it is sent.
 func (m *Machine) detectLostVote(certificate *Certificate) {
 	r := &m.recovery
-	if r.isActive && !r.hasLostVotes && !r.isLossAccepted && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
-		r.hasLostVotes, r.hasLostData = true, true
+	isLossUnexpected := r.isActive && (r.logStatus == LogCurrent || r.logStatus == LogUnverified)
+	if isLossUnexpected && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
+		r.logStatus, r.hasLostData = LogLost, true
 		m.emit(ReportLostVotes{})
 		if r.barrierView > 0 {
 			r.barrierView, r.poll, r.pollAt = 0, nil, m.now
@@ -91,6 +125,7 @@ func (m *Machine) detectLostVote(certificate *Certificate) {
 
 func (m *Machine) finishPoll() {
 	r := &m.recovery
+	r.boundLoss()
 	// Up to f replies may be false. The others must report a stall, or leave too few voters for a quorum.
 	if r.barrierView > 0 || r.poll.stalledCount > m.set.MaxFaulty() ||
 		r.poll.recoveringCount-m.set.MaxFaulty() > m.set.Size()-m.set.Quorum() {
@@ -145,7 +180,7 @@ func (m *Machine) postponeStallPoll() {
 }
 
 func (m *Machine) finishRecovery(isStalled bool) {
-	m.recovery.isActive, m.recovery.hasLostVotes, m.recovery.poll = false, false, nil
+	m.recovery.isActive, m.recovery.poll = false, nil
 	m.recovery.recoveredRef = m.finalized.BlockRef
 	m.emit(ReportRecovery{View: m.getBaseView() + 1, IsStalled: isStalled})
 }
@@ -186,7 +221,7 @@ func (m *Machine) sendRecoveryRequest(peer quorum.ValidatorIndex) {
 }
 
 func (m *Machine) serveRecovery(from quorum.ValidatorIndex, request *RecoveryRequest) {
-	if !m.recovery.hasUnboundedLoss() && m.reserveReply(from, 0) {
+	if !m.recovery.logStatus.hasUnboundedLoss() && m.reserveReply(from, 0) {
 		m.emit(Send{from, &RecoveryReply{
 			Nonce: request.Nonce, IsRecovering: m.recovery.isActive, IsStalled: m.now >= m.recovery.stallAt,
 			Certificates: m.listLatestCertificates(), Votes: m.listRecentVotes(from, m.peers[from].lastVotes[Nullify]),

@@ -53,17 +53,21 @@ func (r *runtime) run(ctx context.Context) error {
 		return fmt.Errorf("read the write-ahead log: %w", err)
 	}
 	deliveredHeight, _ := r.config.Application.LastDelivered()
-	if err := r.checkSoleValidatorVotes(records, deliveredHeight); err != nil {
+	lastDelivered, err := r.getArchive().ReadFinalizedBlock(deliveredHeight)
+	if err == nil && lastDelivered == nil {
+		err = r.checkSoleValidatorVotes(records, deliveredHeight)
+	}
+	if err != nil {
 		return err
 	}
-	if r.hasLostVotes {
+	if r.logStatus == LogLost {
 		r.reportLostVotes(r.continuity.GetLossCause())
 	}
 	machine := NewMachine(MachineConfig{
 		Network: r.config.Network, Signer: r.config.Signer, Codec: r.transport.decoder.codec,
 		Settings: r.config.Settings, GetTopology: r.config.GetTopology, MaxDirectBytes: maxDirectBytes,
-		Seed: rand.Uint64(), Records: records, HasCompleteLog: r.config.HasCompleteLog, DeliveredHeight: deliveredHeight,
-		HasLostVotes: r.hasLostVotes, HasLostData: r.hasLostData, IsLossAccepted: r.continuity.HasPermission(),
+		Seed: rand.Uint64(), Records: records, DeliveredHeight: deliveredHeight, LastDelivered: lastDelivered,
+		LogStatus: r.logStatus, AbsentPeers: r.continuity.ListAbsentPeers(), HasLostData: r.hasLostData,
 	}, 0)
 	r.transport.isStarted.Store(true)
 
@@ -78,7 +82,7 @@ func (r *runtime) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// checkSoleValidatorVotes fails if the only validator has lost votes, which no peer can return. It has voted
+// checkSoleValidatorVotes applies if the archive lacks the last block. It fails if the only validator has lost votes, which no peer can return. It has voted
 // for every finalized block, and the log keeps the votes from the view of the last one.
 func (r *runtime) checkSoleValidatorVotes(records []Record, finalizedHeight protocol.Height) error {
 	if r.config.Network.ValidatorSet.Size() > 1 || finalizedHeight == 0 || slices.ContainsFunc(records, func(record Record) bool {
@@ -173,6 +177,8 @@ func (r *runtime) performEffect(effect Effect) {
 	case ReportLostVotes:
 		r.reportLostVotes(errors.New("a certificate has a vote that the consensus store lacks"))
 		r.config.Recovery.RecordDataLoss()
+	case ReportCensus:
+		r.reportCensus(effect)
 	case ReportRecoveredBlock:
 		r.config.Recovery.RecordRecovery(r.getChainHeight(effect))
 	case ReportRecovery:

@@ -29,6 +29,7 @@ func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
 	m.handleResignation(from, update.ResignedTerm)
 	if update.IsWaiting {
 		m.serveNewerCertificates(from, update.Certificates)
+		m.recordCensusReport(from, update)
 	}
 }
 

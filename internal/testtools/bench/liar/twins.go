@@ -19,7 +19,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/process"
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -89,7 +88,9 @@ func permitTwin(first, second node.Config, logger *slog.Logger) error {
 		err = errors.Join(err, os.Symlink(path, filepath.Join(filepath.Dir(second.KeyFile), filepath.Base(path))))
 	}
 	if err == nil {
-		_, err = node.PermitVoting(second, logger, func(protocol.Height) error { return nil })
+		_, err = node.PermitVoting(second, logger, func(v node.StoppedValidator) ([]quorum.ValidatorIndex, error) {
+			return v.FindValidators(v.Names) // It waits for no validator.
+		})
 	}
 	return err
 }
