@@ -22,6 +22,12 @@ Three kinds of evidence let a validator skip the record, and [each lost receipts
 - The validator does not write its log during the census. The first write is what uses up a mark or a permission, so a restart continues the census, and no file format had to record the wait.
 - One `LogStatus` replaces the booleans for a complete log, an accepted loss and lost votes.
 
+## A failed attempt
+
+The review's rule halted `TestRunningNodesChangeEpochs`. Three validators with new keys joined seven, of which one was down. Six had records, seven replies were required, and the census waited for the one that was down.
+No rule can tell that from three rollbacks beside three liars. So an unused key accepts less, but only while the epoch has no block: replies from more than n-q validators with records. Every certificate has a signer among them.
+That is safe with any number of rollbacks and no liar, and as before with f rollbacks and liars together.
+
 ## Evidence
 
 `TestRandomRestores` starts networks of 1 to 10 validators with unused keys, takes backups under random faults, and restores all validators from one of them or from a draw of them, in a random order.
@@ -30,4 +36,5 @@ In 2,000 seeds the command refused 634 backups and discarded 11 logs, 351 valida
 ## What remains
 
 - One validator that stays silent, or claims blocks that it does not serve, delays a first start or a restore until the operators name it with `--absent`.
+- If a change keeps at most n-q running validators, and one of the new set is down, the joiners wait for it or for `--absent`.
 - A rollback of a quorum's block devices to after their first votes looks exactly like a power loss.

@@ -14,7 +14,7 @@
 **Fix.** They now only permit a [census](../../decisions/census.md): the validator waits for the height of every other one, and for the blocks up to there. `--absent` names exceptions.
 A validator that cannot get those blocks says whose backup to restore. No block is finalized meanwhile, so that step loses nothing.
 
-**Cost.** A new network starts only once all validators have, and about 0.5 s later. A validator that joins with a new key, and restarts before its first vote, needs the same replies as one that has lost its disk.
+**Cost.** A new network starts only once all validators have, and about 0.5 s later. A validator with a new key that starts after its epoch's first block needs the same replies as one that has lost its disk.
 
 **Changed tests.** `TestFirstStartOfAKeyCompletesAQuorum` asserted the bug, and is now `TestFirstStartOfAKeyWaitsForAValidatorThatIsDown`. `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
 `TestPermittedValidatorsResumeFromBackupsOfDifferentAges` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.

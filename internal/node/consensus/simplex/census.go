@@ -57,7 +57,7 @@ func (m *Machine) advanceCensus() {
 		}
 	}
 	switch {
-	case len(report.SilentPeers) == 0 && len(report.PeersAhead) == 0:
+	case len(report.SilentPeers) == 0 && len(report.PeersAhead) == 0, r.logStatus == LogUnverified && m.isEpochWithoutBlocks():
 		r.boundLoss()
 		r.pollAt = m.now
 	case m.isDue(r.census.reportAt):
@@ -65,6 +65,13 @@ func (m *Machine) advanceCensus() {
 		r.census.reportAt = m.now + censusReportInterval
 		m.wakeAt(r.census.reportAt)
 	}
+}
+
+// isEpochWithoutBlocks reports whether validators with records, of which every quorum has one, know no block. It lets new
+// validators join beside one that is down. To hide a block, those that signed it must lie, however many keys were rolled back.
+func (m *Machine) isEpochWithoutBlocks() bool {
+	p := m.recovery.poll
+	return m.notarized.View == 0 && p != nil && len(p.hasReplied)-1 > m.set.Size()-m.set.Quorum()
 }
 
 // FindNewestPeer requires PeersAhead. The result has caught up from its own backup, so a copy of that backup can too.

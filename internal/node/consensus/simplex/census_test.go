@@ -56,6 +56,26 @@ func TestCensusWaitsForTheBlocksOfTheNewestBackup(t *testing.T) {
 	require.True(t, h.isPollAnswered())
 }
 
+func TestUnusedKeyJoinsAnEpochWithoutBlocksBesideAValidatorThatIsDown(t *testing.T) {
+	for _, test := range []struct {
+		status        LogStatus
+		hasBlock      bool
+		expectedCount int
+	}{{LogUnverified, false, 4}, {LogUnverified, true, 7}, {LogPermitted, false, 7}} {
+		h := newHarness(t, 10)
+		_, ref := h.newBlock(firstView, genesisRef, "a")
+		h.restartWithStatus(test.status)
+		if test.hasBlock {
+			h.receiveCertificate(Ballot{Notarize, ref})
+		}
+		replyCount := 0
+		for ; !h.isPollAnswered(); replyCount++ {
+			h.receiveMessage(h.peers[replyCount], &RecoveryReply{Nonce: h.machine.recovery.poll.nonce})
+		}
+		require.Equal(t, test.expectedCount, replyCount, "%+v", test)
+	}
+}
+
 func TestCertificateWithAVoteOfAnUnusedKeyEndsItsCensus(t *testing.T) {
 	h := newHarness(t, 4)
 	_, ref := h.newBlock(firstView, genesisRef, "a")
