@@ -36,6 +36,15 @@ func (s *Store) readChecksums(height protocol.Height) (recordChecksums, error) {
 	return checksums, nil
 }
 
+// FindUncheckedFile returns the heights of the file that has height, if that was moved and the database has no checksums of it.
+func (s *Store) FindUncheckedFile(height protocol.Height) (heights gaps.Range, isUnchecked bool, err error) {
+	if uint64(height) > s.movedHeight.Load() {
+		return heights, false, nil
+	}
+	checksums, err := s.readChecksums(height)
+	return getFileHeights(height), checksums == nil, err
+}
+
 func (c recordChecksums) appendRecord(record []byte) recordChecksums {
 	return binary.BigEndian.AppendUint32(c, crc32.ChecksumIEEE(record))
 }

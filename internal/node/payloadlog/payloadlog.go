@@ -34,6 +34,7 @@ const (
 	// formatVersion 2 may have payloads in cold files, and version 3 in payload files.
 	formatVersion = 3
 	keyPrefix     = 'p'
+	coldName      = "payloads"
 	// memTableBytes holds several full payloads, so that an append does not wait for a flush.
 	memTableBytes = 32 << 20
 )
@@ -44,6 +45,7 @@ type Log struct {
 	last       watch.Value[*protocol.SealedPayload]
 	gapTracker *gaps.Tracker
 	cold       *coldstore.Store
+	coldChain  coldChain
 	logger     *slog.Logger
 
 	files          payloadfile.Directory
@@ -80,7 +82,7 @@ func getIdentity(network *protocol.Network) kvstore.Identity {
 
 func buildColdConfig(db *pebble.DB, filesystem vfs.FS, directory string, network *protocol.Network, logger *slog.Logger) coldstore.Config {
 	return coldstore.Config{
-		Database: db, Prefix: keyPrefix, FS: filesystem, Directory: directory, GenesisHash: network.GenesisHash, Name: "payloads", Logger: logger,
+		Database: db, Prefix: keyPrefix, FS: filesystem, Directory: directory, GenesisHash: network.GenesisHash, Name: coldName, Logger: logger,
 	}
 }
 
@@ -207,11 +209,15 @@ func readIfStored[Result any](l *Log, height protocol.Height, decode func([]byte
 }
 
 // WaitPayload returns the payload at height, which is at least 1, once it is appended or backfilled.
+// It is for execution, so it also checks that a cold file belongs to this history.
 func (l *Log) WaitPayload(ctx context.Context, height protocol.Height) (*protocol.SealedPayload, error) {
 	if _, err := l.last.WaitUntil(ctx, func(last *protocol.SealedPayload) bool { return last.Height >= height }); err != nil {
 		return nil, err
 	}
 	if _, err := l.gapTracker.Gaps().WaitUntil(ctx, func(set gaps.Set) bool { return set.CheckStored(height, height) == nil }); err != nil {
+		return nil, err
+	}
+	if err := l.verifyColdChain(ctx, height); err != nil {
 		return nil, err
 	}
 	return l.GetPayload(height)
