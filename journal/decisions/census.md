@@ -22,7 +22,9 @@ Three kinds of evidence let a validator skip the record, and [each lost receipts
 - The validator does not write its log during the census. The first write is what uses up a mark or a permission, so a restart continues the census, and no file format had to record the wait.
 - One `LogStatus` replaces the booleans for a complete log, an accepted loss and lost votes.
 
-## A failed attempt
+## Failed attempts
+
+The advice about a pruned backup first named the validator with the highest finalization. All of them relay that certificate, so it named an arbitrary one. It now goes by the delivered height.
 
 The review's rule halted `TestRunningNodesChangeEpochs`. Three validators with new keys joined seven, of which one was down. Six had records, seven replies were required, and the census waited for the one that was down.
 No rule can tell that from three rollbacks beside three liars. So an unused key accepts less, but only while the epoch has no block: replies from more than n-q validators with records. Every certificate has a signer among them.

@@ -117,7 +117,7 @@ func TestSnapshotFromRetiredKeysGivesNoAnswer(t *testing.T) {
 		config, err := node.LoadConfig(n.getPath(index, "node.toml"))
 		require.NoError(t, err)
 		copiedNode{Config: config, configPath: n.getPath(index, "node.toml")}.ignoreEndAnchors(t)
-		runProgram(t, "pinchain", n.listRecoverArguments(index, "resume-from-backup")...)
+		runProgram(t, "pinchain", append(n.listRecoverArguments(index, "resume-from-backup"), "--absent", protocol.FormatValidatorName(joiner))...)
 		n.startValidator(index)
 	}
 	network, err := protocol.LoadNetwork(n.Directory.GenesisPath())

@@ -17,7 +17,7 @@ A validator that cannot get those blocks says whose backup to restore. No block 
 **Cost.** A new network starts only once all validators have, and about 0.5 s later. A validator with a new key that starts after its epoch's first block needs the same replies as one that has lost its disk.
 
 **Changed tests.** `TestFirstStartOfAKeyCompletesAQuorum` asserted the bug, and is now `TestFirstStartOfAKeyWaitsForAValidatorThatIsDown`. `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
-`TestPermittedValidatorsResumeFromBackupsOfDifferentAges` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.
+`TestPermittedValidatorsResumeFromBackupsOfDifferentAges`, `TestSnapshotFromRetiredKeysGivesNoAnswer` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.
 
 **Changed script.** That of the pruned backup expected a receipt without any further step. Its copy waits for the log's advice, requires that no block was finalized, follows the advice, and then requires the receipt.
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -21,7 +20,7 @@ const censusReportInterval = 10 * time.Second
 type census struct {
 	// absentPeers are those that the operator has exempted.
 	absentPeers     []quorum.ValidatorIndex
-	reportedHeights map[quorum.ValidatorIndex]protocol.Height
+	reportedHeights map[quorum.ValidatorIndex]PeerHeight
 	reportAt        time.Duration
 }
 
@@ -36,7 +35,7 @@ func (m *Machine) recordCensusReport(from quorum.ValidatorIndex, update *Update)
 			height = max(height, certificate.Height)
 		}
 	}
-	m.recovery.census.reportedHeights[from] = height
+	m.recovery.census.reportedHeights[from] = PeerHeight{Peer: from, Height: height, DeliveredHeight: update.DeliveredHeight}
 	m.scheduleRules()
 }
 
@@ -48,12 +47,12 @@ func (m *Machine) advanceCensus() {
 	// No block can extend a payload whose finalization is unknown.
 	report := ReportCensus{Height: min(m.delivery.deliveredHeight, m.finalized.Height)}
 	for peer := range quorum.ValidatorIndex(len(m.peers)) {
-		switch height, hasReported := r.census.reportedHeights[peer]; {
+		switch reported, hasReported := r.census.reportedHeights[peer]; {
 		case peer == m.self || slices.Contains(r.census.absentPeers, peer):
 		case !hasReported:
 			report.SilentPeers = append(report.SilentPeers, peer)
-		case height > report.Height:
-			report.PeersAhead = append(report.PeersAhead, PeerHeight{peer, height})
+		case reported.Height > report.Height:
+			report.PeersAhead = append(report.PeersAhead, reported)
 		}
 	}
 	switch {
@@ -76,5 +75,5 @@ func (m *Machine) isEpochWithoutBlocks() bool {
 
 // FindNewestPeer requires PeersAhead. The result has caught up from its own backup, so a copy of that backup can too.
 func (r ReportCensus) FindNewestPeer() PeerHeight {
-	return slices.MaxFunc(r.PeersAhead, func(a, b PeerHeight) int { return cmp.Compare(a.Height, b.Height) })
+	return slices.MaxFunc(r.PeersAhead, func(a, b PeerHeight) int { return cmp.Compare(a.DeliveredHeight, b.DeliveredHeight) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -45,12 +46,12 @@ func TestCensusWaitsForTheBlocksOfTheNewestBackup(t *testing.T) {
 	h := newHarness(t, 4)
 	block, ref := h.newBlock(firstView, genesisRef, "a")
 	h.restartWithStatus(LogPermitted)
-	h.receiveMessage(h.peers[0], &Update{IsWaiting: true})
-	h.receiveMessage(h.peers[1], &Update{IsWaiting: true, DeliveredHeight: 1, Certificates: []*Certificate{h.signCertificate(Ballot{Finalize, ref})}})
-	h.receiveMessage(h.peers[2], &Update{IsWaiting: true})
+	for index, deliveredHeight := range []protocol.Height{0, 1, 0} {
+		h.receiveMessage(h.peers[index], &Update{IsWaiting: true, DeliveredHeight: deliveredHeight, Certificates: []*Certificate{h.signCertificate(Ballot{Finalize, ref})}})
+	}
 	h.advanceClock(censusReportInterval)
 	require.False(t, h.isPollAnswered())
-	require.Equal(t, []ReportCensus{{PeersAhead: []PeerHeight{{h.peers[1], 1}}}}, listEffects[ReportCensus](h))
+	require.Equal(t, PeerHeight{h.peers[1], 1, 1}, listEffects[ReportCensus](h)[0].FindNewestPeer())
 
 	h.receiveMessage(h.peers[1], block)
 	require.True(t, h.isPollAnswered())

@@ -150,10 +150,10 @@ type ReportCensus struct {
 	PeersAhead  []PeerHeight
 }
 
-// PeerHeight is the finalized height that Peer claims.
+// PeerHeight is what Peer claims. It holds the blocks up to DeliveredHeight, and may only have heard of those up to Height.
 type PeerHeight struct {
-	Peer   quorum.ValidatorIndex
-	Height protocol.Height
+	Peer                    quorum.ValidatorIndex
+	Height, DeliveredHeight protocol.Height
 }
 
 func (Send) isEffect()                 {}

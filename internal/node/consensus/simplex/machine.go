@@ -112,7 +112,7 @@ func NewMachine(config MachineConfig, now time.Duration) *Machine {
 
 func newRecovery(config MachineConfig, now time.Duration) recovery {
 	r := recovery{isActive: true, logStatus: config.LogStatus, hasLostData: config.HasLostData || config.LogStatus == LogLost}
-	r.census = census{absentPeers: config.AbsentPeers, reportedHeights: make(map[quorum.ValidatorIndex]protocol.Height), reportAt: now + censusReportInterval}
+	r.census = census{absentPeers: config.AbsentPeers, reportedHeights: make(map[quorum.ValidatorIndex]PeerHeight), reportAt: now + censusReportInterval}
 	return r
 }
 
