@@ -42,9 +42,11 @@ func (l *Log) verifyColdChain(ctx context.Context, height protocol.Height) error
 		isLinked, err := l.isParentOfNext(file.Last)
 		if errors.Is(err, errkind.ErrUnavailable) {
 			break
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
-		} else if !isLinked {
+		}
+		if !isLinked {
 			foreign = file
 		}
 	}
