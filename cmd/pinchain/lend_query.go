@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,9 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 	}
 }
 
+// verbsOfWholeBook can outlast the nodes' state history. The totals of `export` must match at one height, so it is not listed.
+var verbsOfWholeBook = []string{"accounts", "find", "keys", "payouts", "positions"}
+
 // newQueryVerb is newVerb for an action whose reads use one snapshot.
 func (s *lendSession) newQueryVerb(usage, summary string, action lendAction) *cobra.Command {
 	return s.newVerb(usage, summary, func(ctx context.Context, args []string) error {
@@ -45,6 +49,11 @@ func (s *lendSession) newQueryVerb(usage, summary string, action lendAction) *co
 			return err
 		}
 		s.reader = s.reader.NewSnapshot()
+		if slices.Contains(verbsOfWholeBook, s.command.Name()) {
+			s.reader = s.reader.NewAdvancingSnapshot(func(height uint64) {
+				fmt.Fprintf(s.command.ErrOrStderr(), "Warning: the nodes have dropped the state at which this query began, so it continues at block %d.\n", height)
+			})
+		}
 		return action(ctx, args)
 	})
 }

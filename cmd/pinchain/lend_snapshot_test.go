@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/big"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
@@ -109,4 +111,52 @@ func TestQueryReadsAtOneHeight(t *testing.T) {
 	}})
 	require.NoError(t, err)
 	require.Regexp(t, `paused: +false\npool: +100000 DUSD`, output)
+}
+
+// forgetfulNode has only the state of its latest block, and makes a new block after each page of the loan book.
+type forgetfulNode struct{ *lendFixture }
+
+func (n forgetfulNode) checkState(height *big.Int) error {
+	if height != nil && height.Cmp(n.getHeight()) < 0 {
+		return errors.New("the state is expired")
+	}
+	return nil
+}
+
+func (n forgetfulNode) StorageAt(ctx context.Context, account common.Address, key common.Hash, height *big.Int) ([]byte, error) {
+	if err := n.checkState(height); err != nil {
+		return nil, err
+	}
+	return n.lendFixture.StorageAt(ctx, account, key, height)
+}
+
+func (n forgetfulNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	if err := n.checkState(height); err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(lend.DescribeCall(message.Data), "listPositions") {
+		defer n.AdvanceTime(time.Second)
+	}
+	return n.lendFixture.CallContract(ctx, message, height)
+}
+
+func TestQueryOfTheLoanBookOutlastsTheStateHistory(t *testing.T) {
+	f := newLendFixture(t)
+	deployment, err := lend.LoadDeployment(f.directory.LendPath())
+	require.NoError(t, err)
+	accounts := make([]common.Address, 2*lend.PositionPageLength)
+	for index := range accounts {
+		accounts[index] = common.Address{1, byte(index)}
+	}
+	f.ExecuteCalls(0, &deployment.Lend, contracts.NewDolmenLend().PackAddAccounts(accounts))
+	f.creditDeposit()
+	f.requireOutput("borrow 100", "Borrowed")
+	f.payRelease()
+	for _, commandLine := range []string{"positions", "keys", "reconcile" + f.startExternalPeer()} {
+		expected, err := f.runAtNodes(commandLine, f)
+		require.NoError(t, err)
+		actual, err := f.runAtNodes(commandLine, forgetfulNode{f})
+		require.NoError(t, err, commandLine)
+		require.Equal(t, expected, actual, commandLine)
+	}
 }

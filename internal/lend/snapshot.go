@@ -20,6 +20,15 @@ import (
 // snapshot after a long wait.
 func (r *Reader) NewSnapshot() *Reader { return r.newSnapshotAt(nil) }
 
+// NewAdvancingSnapshot is NewSnapshot for reads that may outlast the nodes' state history. Once the nodes have dropped
+// the state at its height, it continues at a later one, and calls reportAdvance, which may be nil.
+func (r *Reader) NewAdvancingSnapshot(reportAdvance func(height uint64)) *Reader {
+	snapshot := r.newSnapshotAt(nil)
+	node := snapshot.node.(*snapshotNode)
+	node.mayAdvance, node.reportAdvance = true, reportAdvance
+	return snapshot
+}
+
 // newSnapshotAt is NewSnapshot at height, unless that is nil.
 func (r *Reader) newSnapshotAt(height *big.Int) *Reader {
 	node := r.node
@@ -32,6 +41,9 @@ func (r *Reader) newSnapshotAt(height *big.Int) *Reader {
 // snapshotNode replaces the latest block in each unverified read of Node.
 type snapshotNode struct {
 	Node
+	mayAdvance    bool
+	reportAdvance func(height uint64)
+
 	mutex sync.Mutex
 	// height is nil before the first read.
 	height *big.Int
@@ -44,6 +56,28 @@ func (n *snapshotNode) getHeight(ctx context.Context) (_ *big.Int, err error) {
 		n.height, err = selectHeight(ctx, n.Node)
 	}
 	return n.height, err
+}
+
+// advanceHeight reports whether n has left failedHeight because too few nodes still have its state.
+func (n *snapshotNode) advanceHeight(ctx context.Context, failedHeight *big.Int) bool {
+	if _, err := QueryAgreeingNodes(ctx, n.Node, func(ctx context.Context, node Node) ([]byte, error) {
+		return node.StorageAt(ctx, common.Address{}, common.Hash{}, failedHeight)
+	}); err == nil {
+		return false
+	}
+	height, err := selectHeight(ctx, n.Node)
+	if err != nil || height.Cmp(failedHeight) <= 0 {
+		return false
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if height.Cmp(n.height) > 0 {
+		n.height = height
+		if n.reportAdvance != nil {
+			n.reportAdvance(height.Uint64())
+		}
+	}
+	return true
 }
 
 // selectHeight returns the lowest of the nodes' latest heights after discarding one for each tolerated liar. That is
@@ -80,13 +114,24 @@ func selectHeight(ctx context.Context, node Node) (*big.Int, error) {
 	return new(big.Int).SetUint64(p.results[liarCount]), nil
 }
 
-// querySnapshot repeats a failed query at a node that had not reached the snapshot's height.
 func querySnapshot[Result any](ctx context.Context, n *snapshotNode, query func(context.Context, Node, *big.Int) (Result, error)) (result Result, _ error) {
 	height, err := n.getHeight(ctx)
 	if err != nil {
 		return result, err
 	}
-	return QueryAgreeingNodes(ctx, n.Node, func(ctx context.Context, node Node) (Result, error) {
+	result, err = queryAtHeight(ctx, n.Node, height, query)
+	if _, isRevert := errors.AsType[*RevertError](convertRevert(err)); err == nil || isRevert || !n.mayAdvance || !n.advanceHeight(ctx, height) {
+		return result, err
+	}
+	if height, err = n.getHeight(ctx); err != nil {
+		return result, err
+	}
+	return queryAtHeight(ctx, n.Node, height, query)
+}
+
+// queryAtHeight repeats a failed query at a node that had not reached height.
+func queryAtHeight[Result any](ctx context.Context, group Node, height *big.Int, query func(context.Context, Node, *big.Int) (Result, error)) (Result, error) {
+	return QueryAgreeingNodes(ctx, group, func(ctx context.Context, node Node) (Result, error) {
 		result, err := query(ctx, node, height)
 		if _, isRevert := errors.AsType[*RevertError](convertRevert(err)); err == nil || isRevert || isNodeFailure(err) {
 			return result, err

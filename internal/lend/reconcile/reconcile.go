@@ -111,7 +111,8 @@ type comparison struct {
 // CompareOutputs scans the external chain and compares each output with the loan book.
 func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	book := lend.NewBook(config.Accounts)
-	config.Reader = config.Reader.NewSnapshot()
+	// The payouts are read after the positions, so a later height can only replace a deposit with its payout.
+	config.Reader = config.Reader.NewAdvancingSnapshot(nil)
 	s, err := newScanner(ctx, config, book)
 	if err != nil {
 		return Report{}, err
@@ -125,7 +126,7 @@ func CompareOutputs(ctx context.Context, config Config) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	config.Reader = config.Reader.NewSnapshot() // The scan may have seen payments of later payouts.
+	config.Reader = config.Reader.NewAdvancingSnapshot(nil) // The scan may have seen payments of later payouts.
 	for outpoint := range s.credits {
 		if _, isFound := s.outputs[outpoint]; !isFound {
 			s.outputs[outpoint] = nil
