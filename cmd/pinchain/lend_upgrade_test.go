@@ -87,6 +87,15 @@ func TestUpgradeIgnoresOnlyTheNamedPayoutAndCanBeRepeated(t *testing.T) {
 	f.requireOutput("reissue-payout "+seized.String(), "PayoutReissued")
 }
 
+func TestIgnoredPayoutStillWaitsUntilItsSpendIsDeep(t *testing.T) {
+	f := newVersion2Fixture(t)
+	seized := f.seizeDeposit()
+	f.MineBlocks(lend.SettlementDepth-1, f.getPayment(seized))
+	f.requireError("upgrade --ignore-payout "+seized.String(), "143 of 144 confirmations")
+	f.MineBlocks(1)
+	f.requireOutput("upgrade --ignore-payout "+seized.String(), "Upgraded")
+}
+
 func TestCommandsWarnOfAnOutdatedContract(t *testing.T) {
 	const warning = "Warning: the contract is outdated: it has version 2"
 	f := newVersion2Fixture(t)

@@ -21,7 +21,8 @@ var ErrUnsettled = errors.New("payouts from before the upgrade are not settled")
 
 // CheckUpgradable must directly precede UpgradeContract. It returns an error that wraps ErrUnsettled while a payout of a
 // contract below FixedPaymentVersion is not settled: later versions neither pay it, nor know the versions of its payment.
-// The payouts of ignoredOutputs do not count, except an unpaid migration: it cannot be reissued, so its successor would never exist.
+// The payouts of ignoredOutputs do not count, except an unpaid migration, whose successor would never exist, and a
+// spend that a reorg may still exchange, which settles by waiting.
 func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.OutPoint) error {
 	// getVersion cannot tell, because it reports the old version until the upgrade from version 1 is complete.
 	if _, err := c.NewVerifiedReader().GetTimelock(ctx); !IsVerifiedRevert(err, "") {
@@ -32,16 +33,16 @@ func (c *Client) CheckUpgradable(ctx context.Context, ignoredOutputs ...wire.Out
 	if err != nil {
 		return err
 	}
-	return NewReader(c.NewVerifiedReader().node, deployment).CheckSettled(ctx, func(payout contracts.PayoutView) bool {
-		isUnpaidMigration := DepositState(payout.Deposit.State) == DepositMigrated && PayoutStatus(payout.Status) <= PayoutPayable
-		return isUnpaidMigration || !slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
-	})
+	return NewReader(c.NewVerifiedReader().node, deployment).checkSettled(ctx, ignoredOutputs)
 }
 
-// CheckSettled returns an error that wraps ErrUnsettled and lists each unsettled payout that isRelevant selects. A payout is settled
+// checkSettled returns an error that wraps ErrUnsettled and lists each unsettled payout. A payout is settled
 // if its spend has SettlementDepth confirmations or has left the spent window, and its surplus is claimed. One whose output a
 // reorg removed is settled once the pin is SettlementDepth blocks above the fork point of the last reorg.
-func (r *Reader) CheckSettled(ctx context.Context, isRelevant func(contracts.PayoutView) bool) error {
+func (r *Reader) checkSettled(ctx context.Context, ignoredOutputs []wire.OutPoint) error {
+	isIgnored := func(payout contracts.PayoutView) bool {
+		return slices.Contains(ignoredOutputs, GetOutpoint(payout.Deposit))
+	}
 	// The pin is read first, so that no depth is too high.
 	pin, err := r.GetPin(ctx)
 	if err != nil {
@@ -49,7 +50,8 @@ func (r *Reader) CheckSettled(ctx context.Context, isRelevant func(contracts.Pay
 	}
 	var payouts []contracts.PayoutView
 	if err := r.VisitPayouts(ctx, 0, func(_ uint64, payout contracts.PayoutView) {
-		if isRelevant(payout) {
+		isUnpaidMigration := DepositState(payout.Deposit.State) == DepositMigrated && PayoutStatus(payout.Status) <= PayoutPayable
+		if !isIgnored(payout) || isUnpaidMigration || PayoutStatus(payout.Status) == PayoutPaid {
 			payouts = append(payouts, payout)
 		}
 	}); err != nil || len(payouts) == 0 {
@@ -65,7 +67,7 @@ func (r *Reader) CheckSettled(ctx context.Context, isRelevant func(contracts.Pay
 		if err != nil {
 			return err
 		}
-		if reason == "" && PayoutStatus(payout.Status) == PayoutPaid && lacksCredit[payout.Deposit.OutputId] {
+		if reason == "" && PayoutStatus(payout.Status) == PayoutPaid && lacksCredit[payout.Deposit.OutputId] && !isIgnored(payout) {
 			reason = "its surplus is not claimed"
 		}
 		if reason != "" {
