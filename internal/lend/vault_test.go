@@ -184,3 +184,13 @@ func TestVaultThatIsNotYetOpenIsResumedOnlyForItsHolder(t *testing.T) {
 	require.ErrorContains(t, err, "whose shares go to "+f.borrower.Address().Hex())
 	f.requireSuccess(f.operator.OpenVault(ctx, f.borrower.Address()))
 }
+
+func TestCheckBeforeTheVaultOpensHidesNoLoss(t *testing.T) {
+	f := newFixture(t)
+	f.creditDeposits(coin)
+	f.requireSuccess(f.borrowTokens(30_000))
+	f.setPrice(21_000)
+	f.ExecuteCalls(2, &f.deployment.Lend, binding.PackCheckCoverage(common.Big256))
+	f.requireSuccess(f.operator.OpenVault(t.Context(), f.operator.Address()))
+	f.requireRevert("DebtUncovered")(f.redeemOneToken())
+}

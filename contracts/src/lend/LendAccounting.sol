@@ -25,7 +25,6 @@ abstract contract LendAccounting is LendCoverage {
     event VaultTermsUpdated(VaultTerms terms);
 
     error VaultExists(address vault);
-    error VaultNotOpen();
     error NotVault(address account);
     error PositionHasCollateral(uint64 collateral);
 

@@ -19,6 +19,7 @@ abstract contract LendCoverage is LendCollateral {
 
     event CoverageChecked(uint256 accountCount, bool isComplete);
 
+    error VaultNotOpen();
     error DebtUncovered(address account);
     error CoverageUnknown();
 
@@ -26,6 +27,7 @@ abstract contract LendCoverage is LendCollateral {
     /// It reverts at an uncovered debt, which must first be liquidated, repaid or written off.
     /// @param maxItemCount The call ends after this many accounts and deposits.
     function checkCoverage(uint256 maxItemCount) external {
+        require(_isVaultOpen, VaultNotOpen());
         _continuePass(maxItemCount);
         emit CoverageChecked(_coverage.nextIndex, _coverage.isComplete);
     }
