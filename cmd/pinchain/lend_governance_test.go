@@ -30,8 +30,8 @@ func TestPublicNetworkRefusesEachWayForOneKeyToTakeTheFunds(t *testing.T) {
 		deploy + " --timelock 1h":                            "at least 6h0m0s",
 		deploy + " --signer-threshold 1":                     "one key can spend every deposit",
 		deploy + " --cold-threshold 1":                       "one key can spend every deposit",
-		deploy + " --price-feed 0":                           "both --admin and --price-feed",
-		deploy + " --guardian 0":                             "both --admin and --guardian",
+		deploy + " --price-feed 0":                           "both admin and price-feed",
+		deploy + " --guardian 0":                             "both admin and guardian",
 		deploy + " --admin 0":                                "is given twice",
 		strings.Replace(deploy, "operator,0", "operator", 1): "--admin has one account",
 		strings.Replace(deploy, "--guardian", "--pauser", 1): "there is no --guardian",
@@ -41,7 +41,7 @@ func TestPublicNetworkRefusesEachWayForOneKeyToTakeTheFunds(t *testing.T) {
 	require.NotContains(t, f.requireOutput(deploy+" --upgrader operator --mint 1=250", "contract:"), "Warning")
 	f.requireOutput("status"+flags, "price-quorum: 2")
 	f.requireOutput("balance 1"+flags, "250 DUSD")
-	for _, commandLine := range []string{"configure --timelock 0", "configure --price-quorum 1", "add-custodian-key " + f.formatPublicKey(9)} {
+	for _, commandLine := range []string{"configure --timelock 0", "configure --price-quorum 1", "grant admin 1", "grant price-feed 0", "add-custodian-key " + f.formatPublicKey(9)} {
 		f.requireError(commandLine+flags, "refused on mainnet")
 	}
 	f.requireError("upgrade", "refused on mainnet") // The fixture's own deployment has neither a timelock nor a quorum.

@@ -45,8 +45,8 @@ func (s *lendSession) newOperatorVerbs() []*cobra.Command {
 		s.newTransactionVerb("withdraw AMOUNT [ACCOUNT]", "Move loan tokens out of the pool", s.bindAmountAndAccount((*lend.Client).WithdrawPool)),
 		s.newTransactionVerb("pause", "Stop claims, loans, liquidations, and releases from positions with debt", s.bindClient((*lend.Client).Pause)),
 		s.newTransactionVerb("unpause", "Resume after pause", s.bindClient((*lend.Client).Unpause)),
-		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole((*lend.Client).GrantRole)),
-		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role, or confirm a revocation that another admin has scheduled", s.bindRole((*lend.Client).RevokeRole)),
+		s.newTransactionVerb("grant ROLE ACCOUNT", "Grant a role: "+lend.RoleNames, s.bindRole(s.grantRole)),
+		s.newTransactionVerb("revoke ROLE ACCOUNT", "Revoke a role, or confirm a revocation that another admin has scheduled", s.bindRole(s.revokeRole)),
 		addKey,
 		markLongRunning(upgrade),
 	}
@@ -156,22 +156,39 @@ func (s *lendSession) checkDeployedGovernance(ctx context.Context) error {
 	return nil
 }
 
+func (s *lendSession) grantRole(ctx context.Context, role lend.Role, account common.Address) (*types.Receipt, error) {
+	roles, err := s.client.NewVerifiedReader().ListRoles(ctx, account)
+	if err == nil {
+		err = s.enforceSeparationOfKeys(lend.CheckRoleCombination(account, append(roles, role)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.client.GrantRole(ctx, role, account)
+}
+
+func (s *lendSession) revokeRole(ctx context.Context, role lend.Role, account common.Address) (*types.Receipt, error) {
+	receipt, err := s.client.RevokeRole(ctx, role, account)
+	if receipt != nil && s.client.FindScheduledOperation(receipt) != nil {
+		fmt.Fprintln(s.command.ErrOrStderr(), "The account still has the role. From contract version 5, another admin or a guardian revokes it at once with the same command.")
+	}
+	return receipt, err
+}
+
 // bindClient adapts an operation that has no arguments.
 func (s *lendSession) bindClient(operation func(*lend.Client, context.Context) (*types.Receipt, error)) lendTransaction {
 	return func(ctx context.Context, _ []string) (*types.Receipt, error) { return operation(s.client, ctx) }
 }
 
 // bindRole adapts an operation to the arguments ROLE ACCOUNT.
-func (s *lendSession) bindRole(
-	operation func(*lend.Client, context.Context, lend.Role, common.Address) (*types.Receipt, error),
-) lendTransaction {
+func (s *lendSession) bindRole(operation func(context.Context, lend.Role, common.Address) (*types.Receipt, error)) lendTransaction {
 	return func(ctx context.Context, args []string) (*types.Receipt, error) {
 		role, roleErr := lend.ParseRole(args[0])
 		account, accountErr := s.parseAccount(args[1])
 		if err := errors.Join(roleErr, accountErr); err != nil {
 			return nil, err
 		}
-		return operation(s.client, ctx, role, account)
+		return operation(ctx, role, account)
 	}
 }
 

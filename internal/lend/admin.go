@@ -153,6 +153,20 @@ func (c *Client) GrantRole(ctx context.Context, role Role, account common.Addres
 	return c.sendToLend(ctx, lendBinding.PackGrantRole(role, account))
 }
 
+// ListRoles returns the roles of account.
+func (r *Reader) ListRoles(ctx context.Context, account common.Address) (roles []Role, _ error) {
+	for _, role := range Roles {
+		hasRole, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackHasRole(role, account), lendBinding.UnpackHasRole)
+		if err != nil {
+			return nil, err
+		}
+		if hasRole {
+			roles = append(roles, role)
+		}
+	}
+	return roles, nil
+}
+
 // RevokeRole needs RoleAdmin. A guardian can confirm a revocation that an admin has scheduled.
 func (c *Client) RevokeRole(ctx context.Context, role Role, account common.Address) (*types.Receipt, error) {
 	return c.sendToLend(ctx, lendBinding.PackRevokeRole(role, account))

@@ -57,12 +57,20 @@ func (p Parameters) CheckSeparationOfKeys(deployer common.Address, network bitco
 	if len(guardians) == 0 {
 		problems = append(problems, errors.New("there is no --guardian, so a stolen admin could revoke the other admins"))
 	}
-	for _, role := range []Role{RoleGuardian, RolePriceFeed} {
-		for _, holder := range listHolders(role) {
-			if slices.Contains(admins, holder) {
-				problems = append(problems, fmt.Errorf("account %s is both --admin and --%s: expected separate accounts", holder, role))
-			}
-		}
+	for _, admin := range admins {
+		problems = append(problems, CheckRoleCombination(admin, slices.DeleteFunc(slices.Clone(Roles), func(role Role) bool {
+			return !slices.Contains(listHolders(role), admin)
+		})))
 	}
 	return errors.Join(problems...)
+}
+
+// CheckRoleCombination requires that account, with roles, is not both of two parties that must agree.
+func CheckRoleCombination(account common.Address, roles []Role) error {
+	for _, role := range []Role{RoleGuardian, RolePriceFeed} {
+		if slices.Contains(roles, RoleAdmin) && slices.Contains(roles, role) {
+			return fmt.Errorf("account %s would be both admin and %s: expected separate accounts", account, role)
+		}
+	}
+	return nil
 }
