@@ -10,7 +10,6 @@ import (
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/inclusion"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
-	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -37,14 +36,16 @@ const (
 	FillWithPaidWork
 	// FrameLeader sends late batches to all but the leader: conflicting, gapped, underpriced and different for each voter.
 	FrameLeader
+	// FloodValidation forwards and relays transactions that nobody pays for to every validator: those of unfunded
+	// senders, and a long chain behind a nonce gap.
+	FloodValidation
+	// SplitVersions gives the leader versions of a sender's nonces that each cost its whole balance, and the witnesses cheap ones.
+	SplitVersions
 )
 
 const (
 	censoredSender = 3
 	junkCount      = 5000
-	// A framing liar sends batches of framingBatchSize transactions of each sort in every framingInterval.
-	framingInterval  = 500 * time.Millisecond
-	framingBatchSize = 8
 )
 
 type poolLiar struct {
@@ -59,9 +60,10 @@ type poolLiar struct {
 // SetPoolLie makes a running validator lie from now on. Only the lies that name it use delay.
 func (s *Simulation) SetPoolLie(index quorum.ValidatorIndex, lie PoolLie, delay time.Duration) {
 	h := s.hosts[index]
-	h.poolLiar = &poolLiar{lie: lie, delay: delay, relayedAt: make(map[string]time.Duration), isProposed: make(map[*transaction]bool)}
-	if lie == FrameLeader {
-		h.process.runAfter(s.drawDuration(framingInterval), (*process).frameLeader)
+	liar := &poolLiar{lie: lie, delay: delay, relayedAt: make(map[string]time.Duration), isProposed: make(map[*transaction]bool)}
+	h.poolLiar = liar
+	if attack, isPeriodic := periodicAttacks[lie]; isPeriodic {
+		h.process.runAfter(s.drawDuration(attack.interval), func(p *process) { p.repeatAttack(liar, attack) })
 	}
 }
 
@@ -134,29 +136,4 @@ func (p *process) isWithheld(next *transaction) bool {
 // encodeJunk returns an entry that is valid in a payload, and is no transaction.
 func encodeJunk(content []byte) []byte {
 	return protocol.MustEncodeRLP([][]byte{nil, nil, nil, content})
-}
-
-func (p *process) frameLeader() {
-	if liar := p.host.poolLiar; liar == nil || liar.lie != FrameLeader {
-		return
-	}
-	var shared [][]byte
-	var conflicting []mempooltest.Transaction
-	newSpec := func() mempooltest.Transaction {
-		return mempooltest.Transaction{Sender: p.workload.allocateSender(), Tip: ordinaryTip, Work: computeWork(time.Second / budgetTransactionsPerSecond)}
-	}
-	for range framingBatchSize {
-		gapped, underpriced := newSpec(), newSpec()
-		gapped.Nonce, underpriced.Tip, underpriced.FeeCap = 1, 1, 1
-		shared = append(shared, p.ledger.NewTransaction(newSpec()), p.ledger.NewTransaction(gapped), p.ledger.NewTransaction(underpriced))
-		conflicting = append(conflicting, newSpec())
-	}
-	for _, voter := range p.listHosts(func(h *host) bool { return h.poolLiar == nil && h.index != p.leaders.Leaders[0] }) {
-		batch := slices.Clip(shared)
-		for _, spec := range conflicting {
-			batch = append(batch, p.ledger.NewTransaction(spec))
-		}
-		p.sendPathMessage(p2p.ChannelLateTransactions, voter.index, mempool.EncodeMessages(mempool.KindLate, batch)[0])
-	}
-	p.runAfter(framingInterval, (*process).frameLeader)
 }

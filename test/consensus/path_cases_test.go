@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 	"github.com/pinchain/pinchain/internal/simulation"
+	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
@@ -74,11 +77,31 @@ func newLiars(to time.Duration, lies simulation.PayloadLies) fault {
 	return fault{From: 2 * second, To: to, Count: 3, LeaderCount: 2, PayloadLies: lies}
 }
 
+// newAttackers returns f of 10 validators other than the leader and its successor.
+func newAttackers(to time.Duration, lie simulation.PoolLie) fault {
+	return fault{From: second, To: to, SkippedLeaderCount: 2, LeaderCount: 3, PoolLies: []simulation.PoolLie{lie}}
+}
+
 // requireP99 bounds the latency of one stream from start to the end of the load. A failed transaction counts as infinite.
 func requireP99(name string, start, limit time.Duration) func(testing.TB, simulation.Result) {
 	return func(t testing.TB, result simulation.Result) {
 		if window := result.MeasureWindow(start, result.Duration, name); window.P99 > limit || window.P99 == 0 {
 			t.Errorf("the p99 of %s exceeds %s in %s", name, limit, window)
+		}
+	}
+}
+
+// requireMaxLatency bounds the latency of every transaction of one stream.
+func requireMaxLatency(name string, limit time.Duration) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		var longest time.Duration
+		for _, submission := range result.Submissions {
+			if submission.Stream == name {
+				longest = max(longest, submission.AnsweredAt-submission.SubmittedAt)
+			}
+		}
+		if longest > limit || longest == 0 {
+			t.Errorf("the longest wait of %s is %s, expected at most %s", name, longest, limit)
 		}
 	}
 }
@@ -181,6 +204,37 @@ func newSlowValidation(highestTips stream) scenario {
 	return c
 }
 
+// newCostlyBurst returns a minute of the costliest work from senderCount wallets, beside users that need 30% of the budget.
+func newCostlyBurst(senderCount int, tip int64) pathCase {
+	const duration = 6 * second
+	return pathCase{
+		scenario: scenario{Machines: repeatMachine(4, 8, 1), TransactionScale: 16, Duration: duration, Streams: []stream{
+			{Name: "users", To: duration, Rate: 0.3 * simulation.GetBudgetRate(), Tip: idleTip, SenderCount: 1_000_000},
+			{Name: "wallets", From: second, BurstSize: 284, SenderCount: senderCount, Tip: tip, Work: simulation.CostliestWork, Callee: 1},
+		}},
+		check: requireAll(requireNoFailure("users"), requireMaxLatency("users", second)),
+	}
+}
+
+// newSerialCensorship requires that no censoring leader gains from the backlog of its predecessors.
+func newSerialCensorship() pathCase {
+	const duration, leaderCount, maxTermDuration = 11 * second, 6, 1700 * time.Millisecond
+	return pathCase{
+		scenario: scenario{
+			Machines: repeatMachine(3*leaderCount+1, 8, 1), TransactionScale: 32, Duration: duration,
+			Streams: []stream{{Name: "users", To: duration, Rate: simulation.GetBudgetRate() / 2, Tip: idleTip, SenderCount: 50}},
+			Faults:  []fault{{To: duration, Count: leaderCount, LeaderCount: 1, ElectedCount: leaderCount - 1, PoolLies: []simulation.PoolLie{simulation.CensorSender}}},
+		},
+		check: func(t testing.TB, result simulation.Result) {
+			terms := slices.DeleteFunc(slices.Clone(result.Terms), func(term pathcheck.Term) bool { return !term.IsFaulty })
+			require.Len(t, terms, leaderCount)
+			for _, term := range terms {
+				require.LessOrEqual(t, term.EndedAt-term.StartedAt, maxTermDuration, "term %+v", term)
+			}
+		},
+	}
+}
+
 // listPathCases has basic loads and faults, three failures of real machines, and by their numbers the cases of
 // journal/decisions/transaction-path-review.md.
 func listPathCases() map[string]pathCase {
@@ -243,10 +297,23 @@ func listPathCases() map[string]pathCase {
 			scenario: editScenario(newMission(16*second, nil, fault{From: second, To: 16 * second, LeaderCount: 1, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
 				c.Machines, c.Streams[0].Rate = repeatMachine(smallValidatorCount, 8, 0.25), 800
 			}),
-			check: requireP99("users", 0, 8*second), knownFailure: "property 2",
+			check: requireP99("users", 0, 8*second), knownFailure: "property 2", extraSeedCount: 1,
 		},
 		"three censoring leaders": {
 			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
+		},
+		"six leaders censor one sender at half of the capacity": newSerialCensorship(),
+		"costly wallets at the users' tip":                      newCostlyBurst(284, idleTip),
+		"one costly wallet at ten times the tip":                newCostlyBurst(1, 10*idleTip),
+		"liars flood the validation": {
+			scenario: editScenario(newMission(4*second, nil, newAttackers(4*second, simulation.FloodValidation)), func(c *scenario) {
+				c.Machines = slices.Repeat([]simulation.Machine{{CoreCount: 4, Speed: 1, ValidationWait: 200 * time.Microsecond}}, smallValidatorCount)
+				c.TransactionScale = 1 // A full batch would otherwise take a second.
+			}),
+			check: requireAll(requireNoFailure("users"), requireP99("users", 0, 450*time.Millisecond)),
+		},
+		"liars split the versions of nonces": {
+			scenario: newMission(6*second, nil, newAttackers(6*second, simulation.SplitVersions)), check: requireP99("users", 0, 450*time.Millisecond),
 		},
 		"false saturation raises no base fee": {scenario: newMission(6*second, nil, newLiars(6*second, simulation.FalseSaturation)), check: requireMinimumBaseFee},
 		"false saturation excuses no censorship": {

@@ -305,3 +305,19 @@ func TestBacklogOfAnOutageCausesRefusalsOnlyIfItDoesNotDrain(t *testing.T) {
 		require.Equal(t, isRefused, refusedCount > 0, "%d refusals of %d transactions for each block", refusedCount, offeredPerBlock)
 	}
 }
+
+func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
+	const cost, offeredPerBlock, maxBacklog = time.Millisecond, 200, 2500
+	for firstTip, endTip := range map[int64]int64{100: 140, 10: 60} {
+		node := newModelNode(t, 0)
+		for tip := firstTip; tip < endTip; tip++ {
+			for range 2 {
+				for _, raw := range node.newTransactions(offeredPerBlock, newSender, tip, cost) {
+					_, _ = node.path.Submit(mempool.Client{}, raw)
+				}
+				node.commitProposal()
+			}
+		}
+		require.Less(t, node.path.GetStatus().SubmissionCount, maxBacklog, "tips from %d to %d", firstTip, endTip)
+	}
+}

@@ -19,3 +19,6 @@ Counting only the size would be simpler. It was not built, because the simulator
 **Cost.** The leader may pool more costly transactions than it can execute soon.
 
 **Tests.** The simulated case "many costly wallets outbid everyone", `TestCostlySubmissionsDoNotUseUpTheForwardingLimit` and `TestBusyKeyKeepsItsTurnsBesideWalletsWithFewCostlyTransactions`.
+
+The pool's rebuild had dropped the tests of a costly burst. They are back as "costly wallets at the users' tip" and "one costly wallet at ten times the tip", with their bound of 1 s and no failure.
+Their second bound, 500 ms from 2 s after the burst on, is not met: the simulator gives 714 and 932 ms.

@@ -17,6 +17,6 @@ That alone failed: a new leader serves the entry nodes unevenly, so one backlog 
 **Rejected.** A higher age limit after a change of leader: an overload that starts then would build a backlog of that many more seconds.
 
 **Cost.** The transactions that were refused now wait: the p99 of those runs is 7 to 14 s. In an overload within 30 s of a change of leader, a node whose own traffic has not risen refuses later.
-A load above seven eighths of what the successor executes is still refused.
+A load above seven eighths of what the successor executes is still refused. So are about 1,200 transactions, instead of 2,320, in the case "49 costly liars of 150". A fixed allowance for nodes with little traffic did not change that.
 
 **Tests.** The simulated cases "costly leader", "backlog behind a costly leader" and "backlog behind three costly leaders" allow no failed transaction. `TestBacklogOfAnOutageCausesRefusalsOnlyIfItDoesNotDrain` has both sides of the rule.

@@ -14,4 +14,4 @@ A witness times at most 4,096 nonces of a sender, which is within what a leader 
 
 **Cost.** A sender that replaces a transaction during its censorship waits about 300 ms longer for the leader's fall.
 
-**Tests.** `TestOtherVersionOfANonceRestartsTheWaitsOfItsSender` and `TestRestrictedVariantDoesNotHideOneThatAPayloadCanHold`. On four validators, six rounds ended 12 terms before the fix, and none after it.
+**Tests.** The simulated case "liars split the versions of nonces", `TestOtherVersionOfANonceRestartsTheWaitsOfItsSender` and `TestRestrictedVariantDoesNotHideOneThatAPayloadCanHold`. On four validators, six rounds ended 12 terms before the fix, and none after it.

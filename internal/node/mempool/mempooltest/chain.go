@@ -85,7 +85,7 @@ func (s State) GetBalance(address common.Address) (*uint256.Int, error) {
 	if s.ledger.IsUnfunded[address] {
 		return new(uint256.Int), nil
 	}
-	return &uint256.Int{2: 1}, nil
+	return new(uint256.Int).Lsh(uint256.NewInt(1), balanceBits), nil
 }
 
 // GetCode implements mempool.State. No sender is delegated.

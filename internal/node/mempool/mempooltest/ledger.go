@@ -20,6 +20,9 @@ import (
 // BaseFee is that of the genesis block, in wei, and of every block unless Ledger.HasFeeMarket.
 const BaseFee = params.GWei
 
+// A funded sender always has 2^balanceBits wei.
+const balanceBits = 128
+
 // Transaction describes a transaction. FeeCap and GasLimit have sufficient defaults.
 type Transaction struct {
 	Sender, Callee, Nonce uint64
@@ -29,6 +32,8 @@ type Transaction struct {
 	Work                  protocol.Work
 	// TimePercent is the CPU time of each unit of Work, relative to the usual one. Zero means 100.
 	TimePercent int64
+	// ValuePercent is the share of the balance that the sender transfers to itself.
+	ValuePercent uint64
 }
 
 // GetAddress returns the address of Transaction.Sender or Transaction.Callee.
@@ -101,6 +106,7 @@ func (l *Ledger) NewTransaction(spec Transaction) []byte {
 	transaction := &execution.Transaction{Sender: GetAddress(spec.Sender), Transaction: types.NewTx(&types.DynamicFeeTx{
 		ChainID: l.signer.ChainID(), Nonce: spec.Nonce, To: new(GetAddress(spec.Callee)), Gas: cmp.Or(spec.GasLimit, 500_000), Data: make([]byte, spec.DataBytes),
 		GasTipCap: big.NewInt(spec.Tip), GasFeeCap: big.NewInt(cmp.Or(spec.FeeCap, params.Ether)), R: big.NewInt(int64(len(l.transactions))),
+		Value: new(big.Int).Lsh(new(big.Int).SetUint64(spec.ValuePercent<<32/100), balanceBits-32),
 	})}
 	// Neither call fails for a transaction of this type.
 	_, _ = types.Sender(fixedSenderSigner{l.signer, transaction.Sender}, transaction.Transaction)
