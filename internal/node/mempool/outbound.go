@@ -6,30 +6,7 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
-
-// maxWeightCost is the most that one unit of weight uses of a limit on forwarding.
-const maxWeightCost = time.Millisecond
-
-// computeForwardingCost returns what raw, whose execution takes executionCost, uses of the limits that protect the leader's link and
-// validation. Those limits are shares of the chain's time. Code that runs for long is no harder to receive, so the size bounds the
-// result. Otherwise one costly transaction would use an entry node's whole share, and hold back all its others.
-func computeForwardingCost(raw []byte, executionCost time.Duration) time.Duration {
-	return min(executionCost, time.Duration(ComputeWeight(raw))*maxWeightCost)
-}
-
-func (c *Candidate) computeForwardingCost(capacity *protocol.Capacity) time.Duration {
-	return computeForwardingCost(c.Raw, capacity.ComputeCost(c.Estimate.Work.Work))
-}
-
-// EstimateForwardingCost returns what transaction uses of the limits on forwarding and relaying. It need not be pooled.
-func (p *Pool) EstimateForwardingCost(transaction *execution.Transaction) time.Duration {
-	offered := newOffer(transaction.Transaction)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return computeForwardingCost(transaction.Raw, p.capacity.ComputeCost(p.estimator.estimateUse(transaction.Sender, &offered).Work.Work))
-}
 
 // TakeAdmitted returns the submissions since its last call. The first one after it causes an Environment.RequestTick.
 func (p *Pool) TakeAdmitted() []*Entry {
@@ -47,7 +24,7 @@ func (p *Pool) TakeAdmitted() []*Entry {
 func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry, isLimited bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	remainingCost, isLimited := p.computeForwardingLimit()
+	limit, isLimited := p.computeForwardingLimit()
 	if !isLimited {
 		return queued, nil, false
 	}
@@ -55,11 +32,12 @@ func (p *Pool) SplitBacklog(queued []*Entry) (needed, held []*Entry, isLimited b
 	for _, e := range queued {
 		isQueued[e] = true
 	}
+	allowance := NewAllowance(limit)
 	for next := range p.scheduleSubmissions(func(e *Entry) bool { return e.submission != nil }, p.isOrdered).drain {
-		if remainingCost <= 0 {
+		if allowance.IsExhausted() {
 			break
 		}
-		remainingCost -= next.computeForwardingCost(p.capacity)
+		allowance.ChargeTransaction(next.computeForwardingCost(p.capacity))
 		if isQueued[next.Entry] {
 			needed = append(needed, next.Entry)
 			delete(isQueued, next.Entry)
@@ -202,7 +180,7 @@ func (p *Pool) ListWaiting(minAge, maxCost time.Duration) (waiting []Waiting) {
 		return e.submission != nil && !isServed(e) && now.Sub(e.submission.admittedAt) >= minAge
 	}
 	// The first executable submission decides, so an old one behind a gap does not make its sender's others late.
-	isSenderDue := make(map[*account]bool)
+	isSenderDue, allowance := make(map[*account]bool), NewAllowance(maxCost)
 	for next := range p.scheduleSubmissions(isDue, isServed).drain {
 		if next.submission == nil {
 			continue
@@ -210,7 +188,7 @@ func (p *Pool) ListWaiting(minAge, maxCost time.Duration) (waiting []Waiting) {
 		if isSenderDue[next.account] || isDue(next.Entry) {
 			isSenderDue[next.account] = true
 			waiting = append(waiting, Waiting{Transaction: next.Transaction, Tip: next.Tip, AdmittedAt: next.submission.admittedAt})
-			if maxCost -= next.computeForwardingCost(p.capacity); maxCost <= 0 {
+			if allowance.ChargeTransaction(next.computeForwardingCost(p.capacity)); allowance.IsExhausted() {
 				break
 			}
 		}

@@ -208,19 +208,25 @@ func TestUnfundedRelaysCostFewReadsAndDelayNoOtherRelay(t *testing.T) {
 }
 
 func TestCostlySubmissionsDoNotUseUpTheForwardingLimit(t *testing.T) {
-	const hostileCost = 200 * time.Millisecond
-	node := newModelNode(t, 1)
-	node.teachCosts(hostileCost, lightCost)
-	for _, raw := range node.newTransactions(20, newSender, 9, hostileCost) {
-		node.submitTransaction(raw)
+	// The entry node's limit is 37.5 ms.
+	const validatorCount, hostileCost = 32, 200 * time.Millisecond
+	for dataBytes, userCount := range map[int]int{0: 180, largeDataBytes: 90} {
+		node := newModelNetworkNode(t, validatorCount, 1)
+		node.teachCosts(lightCost)
+		node.commitTransactions(node.newTransaction(newSender, 0, hostileCost, setModelDataBytes(dataBytes)))
+		for _, raw := range node.newTransactions(20, newSender, 9, hostileCost, setModelDataBytes(dataBytes)) {
+			node.submitTransaction(raw)
+		}
+		node.commitFullBlocks(500*time.Millisecond, 9)
+		node.runFor(blockInterval)
+		users := node.newTransactions(userCount, newSender, 1, lightCost)
+		for _, raw := range users {
+			node.submitTransaction(raw)
+		}
+		require.Len(t, node.runFor(blockInterval)[0], userCount, "beside costly transactions of %d bytes", dataBytes)
+		node.leaders = []quorum.ValidatorIndex{2}
+		require.Greater(t, len(node.runFor(blockInterval)[2]), userCount, "for a new leader, beside costly transactions of %d bytes", dataBytes)
 	}
-	node.commitFullBlocks(500*time.Millisecond, 9)
-	node.runFor(blockInterval)
-	users := node.newTransactions(1000, newSender, 1, lightCost)
-	for _, raw := range users {
-		node.submitTransaction(raw)
-	}
-	require.Subset(t, node.runFor(blockInterval)[0], users)
 }
 
 func TestLeaderUsesTheHintsOfAPeerUntilOneIsWrong(t *testing.T) {

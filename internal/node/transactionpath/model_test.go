@@ -15,7 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// modelNode is one of four validators on the model of execution, in which a transaction has a chosen work.
+// modelNode is a validator, usually one of four, on the model of execution, in which a transaction has a chosen work.
 type modelNode struct {
 	driver
 	network  *protocol.Network
@@ -42,7 +42,11 @@ func (s countingState) GetBalance(address common.Address) (*uint256.Int, error) 
 }
 
 func newModelNode(t testing.TB, self quorum.ValidatorIndex, edits ...func(*protocol.Genesis)) *modelNode {
-	network := protocoltest.NewFixture(t, 4, edits...).Network
+	return newModelNetworkNode(t, 4, self, edits...)
+}
+
+func newModelNetworkNode(t testing.TB, validatorCount int, self quorum.ValidatorIndex, edits ...func(*protocol.Genesis)) *modelNode {
+	network := protocoltest.NewFixture(t, validatorCount, edits...).Network
 	n := &modelNode{
 		driver: driver{t: t}, network: network, capacity: network.GetCapacity(blockInterval), ledger: mempooltest.NewLedger(network),
 		tip: network.GenesisPayload(), nonces: make(map[uint64]uint64), lastSender: 1000,

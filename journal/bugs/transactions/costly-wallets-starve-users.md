@@ -4,7 +4,7 @@
 
 | Cause | Fix |
 |---|---|
-| An entry node spent its forwarding limit in execution time. One hostile transaction takes 224 ms, more than the whole limit, so the node held back everything else. The limits on resent batches and on late batches did the same. | A transaction uses at most 1 ms of these limits, and of a witness's relays, for each started KiB. |
+| An entry node spent its forwarding limit in execution time. One hostile transaction takes 224 ms, more than the whole limit, so the node held back everything else. The limits on resent batches and on late batches did the same. | A transaction uses at most 1 ms of these limits, and of a witness's relays, for each started KiB. That left large, costly transactions as a trigger, so none counts as more than half of an entry node's limit. |
 | A sender's backlog counted as up to 200 ms in the turn list. A busy key then followed every wallet that had only a few costly transactions. | A backlog counts as at most one turn of 10 ms. That still puts a sender without one first. |
 
 Counting only the size would be simpler. It was not built, because the simulator lets one transaction stand for eight in its work but not in its encoding, so no test could have checked the limits.

@@ -12,6 +12,8 @@ A witness times at most 4,096 nonces of a sender, which is within what a leader 
 
 **Rejected.** Restarting the waits when another version is skipped: a leader could repeat one stale version for ever.
 
+**Not closed, from reading only.** After execution has skipped one version, the leader prefers a version that has waited, even with a lower tip. In full blocks, witnesses could time a higher tip meanwhile.
+
 **Cost.** A sender that replaces a transaction during its censorship waits about 300 ms longer for the leader's fall.
 
 **Tests.** The simulated case "liars split the versions of nonces", `TestOtherVersionOfANonceRestartsTheWaitsOfItsSender` and `TestRestrictedVariantDoesNotHideOneThatAPayloadCanHold`. On four validators, six rounds ended 12 terms before the fix, and none after it.

@@ -69,8 +69,8 @@ func (s *Sender) ReceiveCredit(from quorum.ValidatorIndex, items [][]byte) error
 func (s *Sender) takeResends(now time.Time) []*mempool.Entry {
 	needed, held, _ := s.pool.SplitBacklog(s.resends)
 	count, capacity := 0, s.pool.GetCapacity()
-	for remainingCost := 2 * capacity.Window / time.Duration(s.shareCount); count < len(needed) && remainingCost > 0; count++ {
-		remainingCost -= s.pool.EstimateForwardingCost(needed[count].Transaction)
+	for allowance := mempool.NewAllowance(2 * capacity.Window / time.Duration(s.shareCount)); count < len(needed) && !allowance.IsExhausted(); count++ {
+		allowance.ChargeTransaction(s.pool.EstimateForwardingCost(needed[count].Transaction))
 	}
 	s.resends = slices.Concat(needed[count:], held)
 	if count < len(needed) {
