@@ -86,8 +86,6 @@ func TestProxyMovesToTheNextNodeAndStaysThere(t *testing.T) {
 
 	requirePostReply(t, newTestHandler(t, Config{RPCURLs: []string{syncing, failing}}), "/rpc", "{}", http.StatusOK, "-32002")
 	requirePostReply(t, newTestHandler(t, Config{RPCURLs: []string{failing}}), "/rpc", "{}", http.StatusBadGateway, "no node of the portal answers")
-	oversized := startNode(t, http.StatusOK, strings.Repeat(" ", maxReplyBytes+1), &successCount)
-	requirePostReply(t, newTestHandler(t, Config{RPCURLs: []string{oversized}}), "/rpc", "{}", http.StatusBadGateway, "exceeds the portal's limit")
 }
 
 func TestSponsorPaysOnlyForAClaimThatTheContractAccepts(t *testing.T) {

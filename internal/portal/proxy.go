@@ -25,7 +25,8 @@ import (
 const (
 	// maxRequestBytes holds the largest transaction in hex.
 	maxRequestBytes = 512 << 10
-	maxReplyBytes   = 4 << 20
+	// maxBufferedReplyBytes is the part of a reply that the portal holds. A longer reply is an answer, and its rest is streamed.
+	maxBufferedReplyBytes = 1 << 20
 	// maxActiveRequests bounds the memory of the buffered requests and replies.
 	maxActiveRequests = 256
 	// hedgeDelay is the silence after which a request goes to the next node too. It exceeds the 2 s for which a node holds a request
@@ -38,10 +39,8 @@ const (
 	nodeOffsetHeader = "Pinchain-Node-Offset"
 )
 
-var errReplyTooLarge = fmt.Errorf("the reply exceeds the portal's limit of %d bytes", maxReplyBytes)
-
-// rpcProxy forwards JSON-RPC to one node for as long as that answers, and then to the next. Repeating a request is safe,
-// because a transaction executes at most once.
+// rpcProxy forwards JSON-RPC to one node for as long as that answers, and then to the next. Repeating a send is safe,
+// because a transaction executes at most once. A poll of a filter is never repeated, because only its reply has those changes.
 type rpcProxy struct {
 	urls         []string
 	client       *http.Client
@@ -60,9 +59,7 @@ func newRPCProxy(urls []string) (*rpcProxy, error) {
 	}
 	transport := httptransport.New()
 	transport.Proxy, transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = nil, maxActiveRequests, readTimeout
-	httpClient := httptransport.NewClient(transport)
-	httpClient.Timeout = attemptTimeout
-	return &rpcProxy{urls: urls, client: httpClient, slots: semaphore.NewWeighted(maxActiveRequests)}, nil
+	return &rpcProxy{urls: urls, client: httptransport.NewClient(transport), slots: semaphore.NewWeighted(maxActiveRequests)}, nil
 }
 
 func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -81,40 +78,48 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, nodeOffsetHeader+" is not an integer from 0 to 2^31-1", http.StatusBadRequest)
 		return
 	}
-	reply, err := p.forwardRequest(request.Context(), body, int(offset)%len(p.urls))
+	// It continues after the client has left, because otherwise clients with short timeouts would keep the portal at a silent node.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), requestTimeout)
+	defer cancel()
+	reply, err := p.forwardRequest(ctx, body, int(offset)%len(p.urls))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	_, _ = writer.Write(reply)
+	if _, err := io.Copy(writer, reply); err != nil {
+		panic(http.ErrAbortHandler) // The client must not take a part of the reply for all of it.
+	}
 }
 
 // attempt is the result of a request at one node.
 type attempt struct {
 	nodeIndex int
-	reply     []byte
-	err       error
+	// reply is nil if the node gave none. It is readable until the request's context ends.
+	reply io.Reader
+	// replyErrors has the error objects in reply.
+	replyErrors []error
 }
 
 // forwardRequest asks the next node when the previous one has failed or is silent for hedgeDelay, and returns the first answer.
-// It continues after the client has left, because otherwise clients with short timeouts would keep the portal at a silent node.
 // It returns a node's error reply only if no node answers. No error contains a URL, which may hold a credential.
-func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
+func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset int) (io.Reader, error) {
 	currentIndex := int(p.currentIndex.Load())
-	attempts := make(chan attempt, len(p.urls))
-	var unavailableReply, prunedReply []byte
 	keepsCurrent := nodeOffset != 0
+	if bytes.Contains(body, []byte(`"eth_getFilterChanges"`)) {
+		if ended := p.askNode(ctx, currentIndex, body); ended.reply != nil {
+			return ended.reply, nil
+		}
+		p.currentIndex.CompareAndSwap(int64(currentIndex), int64((currentIndex+1)%len(p.urls)))
+		return nil, errors.New("the node with the filter does not answer, so the changes of this poll may be lost")
+	}
+	attempts := make(chan attempt, len(p.urls))
+	var unavailableReply, prunedReply io.Reader
 	for startedCount, endedCount := 0, 0; endedCount < len(p.urls); {
 		var hedge <-chan time.Time
 		if startedCount < len(p.urls) {
 			nodeIndex := (currentIndex + nodeOffset + startedCount) % len(p.urls)
-			go func() {
-				reply, err := p.postRequest(ctx, p.urls[nodeIndex], body)
-				attempts <- attempt{nodeIndex, reply, err}
-			}()
+			go func() { attempts <- p.askNode(ctx, nodeIndex, body) }()
 			startedCount++
 			hedge = time.After(hedgeDelay)
 		}
@@ -122,54 +127,44 @@ func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset i
 		case <-hedge:
 		case ended := <-attempts:
 			endedCount++
-			replyErrors := decodeReplyErrors(ended.reply)
-			switch {
-			case errors.Is(ended.err, errReplyTooLarge):
-				return nil, ended.err
-			case ended.err != nil:
-			case slices.ContainsFunc(replyErrors, isNodeUnavailable):
-				unavailableReply = ended.reply
-			default:
-				if !keepsCurrent {
-					p.currentIndex.CompareAndSwap(int64(currentIndex), int64(ended.nodeIndex))
-					keepsCurrent = true
-				}
-				if !slices.ContainsFunc(replyErrors, client.IsPruned) {
-					return ended.reply, nil
-				}
-				prunedReply = ended.reply
+			if ended.reply == nil || slices.ContainsFunc(ended.replyErrors, isNodeUnavailable) {
+				unavailableReply = cmp.Or(ended.reply, unavailableReply)
+				continue
 			}
+			if !keepsCurrent {
+				p.currentIndex.CompareAndSwap(int64(currentIndex), int64(ended.nodeIndex))
+				keepsCurrent = true
+			}
+			if !slices.ContainsFunc(ended.replyErrors, client.IsPruned) {
+				return ended.reply, nil
+			}
+			prunedReply = ended.reply
 		}
 	}
-	switch {
-	case prunedReply != nil:
-		return prunedReply, nil
-	case unavailableReply != nil:
-		return unavailableReply, nil
-	default:
-		return nil, errors.New("no node of the portal answers")
+	if reply := cmp.Or(prunedReply, unavailableReply); reply != nil {
+		return reply, nil
 	}
+	return nil, errors.New("no node of the portal answers")
 }
 
-func (p *rpcProxy) postRequest(ctx context.Context, nodeURL string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, nodeURL, bytes.NewReader(body))
+func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, body []byte) attempt {
+	ctx, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(attemptTimeout, cancel).Stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.urls[nodeIndex], bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return attempt{}
 	}
 	request.Header.Set("Content-Type", "application/json")
 	response, err := p.client.Do(request)
 	if err != nil {
-		return nil, err
+		return attempt{}
 	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.New(response.Status)
+	context.AfterFunc(ctx, func() { _ = response.Body.Close() })
+	prefix, err := io.ReadAll(io.LimitReader(response.Body, maxBufferedReplyBytes))
+	if err != nil || response.StatusCode != http.StatusOK {
+		return attempt{}
 	}
-	reply, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes+1))
-	if len(reply) > maxReplyBytes {
-		return nil, errReplyTooLarge
-	}
-	return reply, err
+	return attempt{nodeIndex, io.MultiReader(bytes.NewReader(prefix), response.Body), decodeReplyErrors(prefix)}
 }
 
 // replyError is the error object of a reply, in the form that package client classifies.

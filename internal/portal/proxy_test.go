@@ -92,6 +92,24 @@ func TestProxyLeavesANodeOnlyForErrorsOfThatNode(t *testing.T) {
 	require.Equal(t, [2]string{encodeErrorReply(4444), "01"}, postRequest(t.Context(), ""))
 }
 
+func TestProxyPassesALargeReplyWhole(t *testing.T) {
+	reply := `{"result":"` + strings.Repeat("0", 10<<20) + `"}`
+	handler := newTestHandler(t, Config{RPCURLs: []string{startNode(t, http.StatusOK, reply, new(atomic.Int64))}})
+	require.Equal(t, len(reply), sendRequest(handler, http.MethodPost, "http://localhost/rpc", "application/json", "{}").Body.Len())
+}
+
+func TestProxyDoesNotRepeatAPollOfAFilter(t *testing.T) {
+	const poll = `[{"method":"eth_blockNumber"},{"method":"eth_getFilterChanges"}]`
+	var requestCount atomic.Int64
+	other := startNode(t, http.StatusOK, resultReply, &requestCount)
+	partial := startNode(t, http.StatusOK, `[{"error":{"code":-32002}},{"result":["a log"]}]`, new(atomic.Int64))
+	requirePostReply(t, newTestHandler(t, Config{RPCURLs: []string{partial, other}}), "/rpc", poll, http.StatusOK, "a log")
+	handler := newTestHandler(t, Config{RPCURLs: []string{startNode(t, http.StatusServiceUnavailable, "", new(atomic.Int64)), other}})
+	requirePostReply(t, handler, "/rpc", poll, http.StatusBadGateway, "may be lost")
+	require.Zero(t, requestCount.Load())
+	requirePostReply(t, handler, "/rpc", poll, http.StatusOK, resultReply)
+}
+
 func TestNodeOffsetSelectsTheNodeOfOneRequest(t *testing.T) {
 	postRequest := newScriptedProxy(t, resultReply, resultReply)
 	require.Equal(t, "1", postRequest(t.Context(), "3")[1])
@@ -132,9 +150,9 @@ func TestProxyReplacesADeadHTTP2Connection(t *testing.T) {
 		return droppableConnection{connection, isDropped.Load()}, err
 	}
 	for _, isAnswerExpected := range []bool{true, false, true} {
-		reply, err := proxy.forwardRequest(t.Context(), []byte("{}"), 0)
+		reply := sendRequest(proxy, http.MethodPost, "/rpc", "application/json", "{}").Body.String()
 		if isAnswerExpected {
-			require.Equal(t, "HTTP/2.0", string(reply), "error %v", err)
+			require.Equal(t, "HTTP/2.0", reply)
 			isDropped.Load().Store(true)
 		}
 	}
