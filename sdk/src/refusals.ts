@@ -28,6 +28,7 @@ const explanations: Record<string, ((...values: Argument[]) => string) | undefin
     `A debt of ${formatTokens(debt)} would exceed the limit of ${formatTokens(limit)} that the collateral allows.`,
   DepositNotSpendable: () => "The deposit is spent, removed by a reorg, or not confirmed deeply enough.",
   DepositTooSmall: (value, minimum) => `The deposit of ${formatCoins(value)} is below the minimum of ${formatCoins(minimum)}.`,
+  DisputedPrice: () => "The price feeds contradict the contract's price. Loans resume with a new price. Repayments still work.",
   ERC20InsufficientAllowance: (_, allowance, needed) =>
     `The contract may take ${formatTokens(allowance)} from the account, but needs ${formatTokens(needed)}.`,
   ERC20InsufficientBalance: (_, balance, needed) =>

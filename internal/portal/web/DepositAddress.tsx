@@ -1,7 +1,7 @@
 import { useMemo, useState } from "preact/hooks";
 
 import { formatCoins } from "./amounts.js";
-import { computeMinClaimValue, minConfirmations } from "./depositStatus.js";
+import { computeMinClaimValue } from "./depositStatus.js";
 import type { ViewProps } from "./operations.js";
 import { Notice, QrCode } from "./widgets.js";
 
@@ -57,7 +57,7 @@ export function DepositAddress({ session, snapshot, runOperation, isBusy }: View
       </div>
       <p class="hint">
         Send at least {formatCoins(computeMinClaimValue(snapshot))} in one payment. A deposit appears here at {genesis.pinLag + 1}{" "}
-        confirmations, and can be claimed at {genesis.pinLag + minConfirmations}.
+        confirmations, and can be claimed at {genesis.pinLag + snapshot.minConfirmations}.
       </p>
       <GasHint snapshot={snapshot} />
       {!snapshot.isRegistered && snapshot.gasBalance > 0n && (

@@ -5,7 +5,6 @@ import type { Deposit } from "./deposits.js";
 import type { Snapshot } from "./snapshot.js";
 import type { Tone } from "./widgets.js";
 
-export const minConfirmations = 6;
 const coinbaseMaturity = 100;
 /** The contract refuses to release less, in satoshis, because external nodes would not relay the payment. */
 const minReleaseValue = 1000;
@@ -98,7 +97,7 @@ export function describeDeposit(deposit: Deposit, snapshot: Snapshot, { external
   if (output.status !== "UNSPENT") {
     return { label: "Spent", tone: "danger", detail: "The output was spent without a withdrawal. Contact the operator." };
   }
-  const requiredCount = output.coinbase ? coinbaseMaturity : minConfirmations;
+  const requiredCount = Math.max(output.coinbase ? coinbaseMaturity : 0, snapshot.minConfirmations);
   if (output.confirmations < requiredCount || credit) {
     // The page counts as a block explorer does. The contract counts up to the pin, which is pinLag blocks lower.
     const [count, displayedRequiredCount] = [output.confirmations + pinLag, requiredCount + pinLag];

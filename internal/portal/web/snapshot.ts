@@ -6,6 +6,8 @@ import { readDeposits } from "./deposits.js";
 import type { Session } from "./session.js";
 
 const contractVersion = 4;
+/** That version lacks `getMinConfirmations` and `isPriceDisputed`, and behaves as if they returned these. */
+const version4Values = [6n, false] as const;
 /** A deep reorg is shown until the pin is this many external blocks above it, if it is among the last `recentReorgCount`. */
 const reorgNoticeBlocks = 144;
 const recentReorgCount = 32;
@@ -38,6 +40,7 @@ export async function readSnapshot(session: Session, account: Address) {
     reorgs,
     { movedAt },
     [{ timestampMs }],
+    [minConfirmations, isPriceDisputed],
   ] = await Promise.all([
     lend.getPosition([account], atBlock),
     lend.getParameters(atBlock),
@@ -52,6 +55,9 @@ export async function readSnapshot(session: Session, account: Address) {
     client.getReorgs({ firstIndex: Math.max(0, pin.reorgCount - recentReorgCount), count: recentReorgCount }),
     client.readContract({ address: externalChainAddress, abi: externalChainAbi, functionName: "getPin", ...atBlock }),
     client.getBlockSummaries({ firstHeight: localHeight, count: 1 }),
+    version === contractVersion
+      ? version4Values
+      : Promise.all([lend.getMinConfirmations(atBlock), lend.isPriceDisputed(atBlock)]),
   ]);
   const inPosition = position.deposits.map((deposit) => ({
     txid: deposit.txid,
@@ -68,7 +74,9 @@ export async function readSnapshot(session: Session, account: Address) {
     position,
     parameters,
     price,
-    isPriceStale: price === 0n || priceAge > parameters.maxPriceAge,
+    /** At the pin. */
+    minConfirmations: Number(minConfirmations),
+    isPriceStale: isPriceDisputed || price === 0n || priceAge > parameters.maxPriceAge,
     interestRateBps: vault.interestRateBps,
     isPinStale: Math.floor(timestampMs / 1000) - Number(movedAt) > parameters.maxPinAge,
     /** What the pool's balance and the debt ceiling leave for a new loan. */
