@@ -11,6 +11,14 @@ import { promisify } from "node:util";
 export const executable = fileURLToPath(new URL("../../bin/pinchain", import.meta.url));
 
 /**
+ * After an exception outside a test, the test runner ends the process without an "exit" event.
+ * @param {() => void} cleanUp
+ */
+export function runAtExit(cleanUp) {
+  process.on("exit", cleanUp).on("uncaughtExceptionMonitor", cleanUp);
+}
+
+/**
  * Starts bin/pinchain's devnet on free ports, in the subdirectory "devnet" of a new temporary `workingDirectory`.
  * @param {string[]} flags
  */
@@ -21,7 +29,7 @@ export async function startDevnet(...flags) {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const exited = once(child, "exit");
-  process.on("exit", () => child.kill());
+  runAtExit(() => child.kill());
   /** @type {number[]} */
   const validatorPids = [];
   let portalUrl = "";

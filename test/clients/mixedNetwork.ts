@@ -1,6 +1,5 @@
 // A devnet with one node of each kind that a client can meet. The test owns their processes, and can pause or restart them.
 
-import assert from "node:assert/strict";
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
@@ -12,7 +11,7 @@ import { createWalletClient, type Hex, http, publicActions } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
 import { localhost } from "viem/chains";
 
-import { executable, startDevnet } from "./devnet.js";
+import { executable, runAtExit, startDevnet } from "./devnet.js";
 import { waitUntil } from "./wait.js";
 
 /** The slow validator is stopped for the first duration in each cycle, and runs for the second. */
@@ -39,7 +38,7 @@ export async function startMixedNetwork() {
   };
   const killChildren = (victims: ChildProcess[]) =>
     Promise.all(victims.map(async (child) => child.kill("SIGKILL") && once(child, "exit")));
-  process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
+  runAtExit(() => children.forEach((child) => child.kill("SIGKILL")));
 
   /** Each key of `valueByKey` replaces its first occurrence in the configuration of `source`. */
   const writeConfig = async (directory: string, source: string, valueByKey: Record<string, unknown>) => {
@@ -130,15 +129,16 @@ export async function startMixedNetwork() {
     },
     killNodes: () => killChildren(nodeProcesses),
     startNodes,
-    /** Returns the URL of a new portal in front of `nodeUrls`. */
-    startPortal: async (...nodeUrls: string[]) => {
-      const { stderr } = startChild("pipe", "portal", "--listen", "127.0.0.1:0", ...nodeUrls.flatMap((url) => ["--rpc", url]));
-      for await (const line of createInterface(stderr!)) {
-        const url = /serving the portal.* url=(\S+)/.exec(line)?.[1];
-        if (url) return (stderr!.resume(), url);
-      }
-      assert.fail("the portal exited before it listened");
-    },
+    /** Returns the URL of a new portal in front of `nodeUrls`. A portal does not start while its nodes are syncing. */
+    startPortal: (...nodeUrls: string[]) =>
+      waitUntil(async () => {
+        const { stderr } = startChild("pipe", "portal", "--listen", "127.0.0.1:0", ...nodeUrls.flatMap((url) => ["--rpc", url]));
+        for await (const line of createInterface(stderr!)) {
+          const url = /serving the portal.* url=(\S+)/.exec(line)?.[1];
+          if (url) return (stderr!.resume(), url);
+          console.error(line);
+        }
+      }),
     stop: async () => {
       isStopped = true;
       await killChildren([...children]);
