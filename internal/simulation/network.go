@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
@@ -24,6 +25,8 @@ type linkFaults struct {
 	extraJitter time.Duration
 	// isCut is indexed by the sides of the sender and the receiver.
 	isCut [2][2]bool
+	// cutPeers has the peers to which a host's messages are lost.
+	cutPeers map[quorum.ValidatorIndex][]quorum.ValidatorIndex
 }
 
 // transmit schedules receive on the addressed validators that run in the sender's epoch.
@@ -88,7 +91,7 @@ func (s *Simulation) queueOnDownlink(byteCount int, receive func(*process)) func
 
 func (s *Simulation) drawCopyCount(from, to *host) int {
 	switch percentile := s.random.IntN(100); {
-	case s.links.isCut[from.side][to.side] || percentile < s.links.lossPercent:
+	case s.links.isCut[from.side][to.side] || slices.Contains(s.links.cutPeers[from.index], to.index) || percentile < s.links.lossPercent:
 		return 0
 	case percentile < s.links.lossPercent+s.links.duplicatePercent:
 		return 2

@@ -28,6 +28,9 @@ const (
 	syncSampleCount    = 7
 
 	maxDoublings = 5
+	// maxLiveDoublings applies to terms that finalize blocks. Their timeout sufficed for a block, so they must not
+	// raise it to where one faulty leader exceeds the promised block gap of 10 s.
+	maxLiveDoublings = 4
 	// The timeout doubles once after earlyFailureCount failed leaders, although faulty leaders may be the cause: f+1
 	// terms of a large network would take too long if its links are slow.
 	earlyFailureCount = 10
@@ -99,8 +102,15 @@ func NewMonitor(settings Settings, maxFaulty int, now time.Duration) *Monitor {
 }
 
 // GetTimeout returns the current limit for the time between two finalizations.
-func (m *Monitor) GetTimeout() time.Duration {
-	return m.GetBaseTimeout()<<m.doublingCount + finalizationSyncCount*m.syncDelay
+func (m *Monitor) GetTimeout() time.Duration { return m.computeTimeout(m.doublingCount) }
+
+// GetContestedTimeout replaces GetTimeout once f+1 validators have complained. It omits the last doubling.
+func (m *Monitor) GetContestedTimeout() time.Duration {
+	return m.computeTimeout(max(m.doublingCount-1, 0))
+}
+
+func (m *Monitor) computeTimeout(doublingCount int) time.Duration {
+	return m.GetBaseTimeout()<<doublingCount + finalizationSyncCount*m.syncDelay
 }
 
 // RecordSync takes the duration of a write to this validator's log, and lengthens the deadlines if its disk is slow.
@@ -166,7 +176,9 @@ func (m *Monitor) StartTerm(now time.Duration) {
 		m.failureCounts[ended.leader]++
 		switch {
 		case m.countLeadersWithFailures(m.failureCounts[ended.leader]) > m.maxFaulty: // An honest leader has failed as often.
-			m.doublingCount = min(m.doublingCount+1, maxDoublings)
+			if !ended.hasFinalized || m.doublingCount < maxLiveDoublings {
+				m.doublingCount = min(m.doublingCount+1, maxDoublings)
+			}
 		case m.failureCounts[ended.leader] > 1: // A repeated failure is no further sign of an overload.
 		case len(m.failureCounts) >= earlyFailureCount:
 			m.doublingCount = max(m.doublingCount, 1)

@@ -146,6 +146,15 @@ func (m *Machine) getProgressTime() time.Duration {
 	return m.leaders.monitor.GetProgressTime(payloadBytes)
 }
 
+// getProgressTimeout is shorter once f+1 validators have complained. One of them is honest, and the others
+// are no quorum, so the leader may be unable to have its pending proposal notarized.
+func (m *Machine) getProgressTimeout() time.Duration {
+	if tally := m.tallies[NewComplainBallot(m.getTerm()+1)]; tally != nil && tally.VoteCount() >= m.set.WeakQuorum() {
+		return m.leaders.monitor.GetContestedTimeout()
+	}
+	return m.leaders.monitor.GetTimeout()
+}
+
 // checkLeader complains about the current leader if there is a cause, and then about each
 // unreachable successor.
 func (m *Machine) checkLeader() {
@@ -163,7 +172,7 @@ func (m *Machine) checkLeader() {
 		m.resignTerm()
 	case m.isLeaderUnreachable(term):
 		monitor.RecordCause(consensus.CauseUnreachable)
-	case m.isDue(m.getProgressTime() + monitor.GetTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):
+	case m.isDue(m.getProgressTime() + m.getProgressTimeout()), !m.hasPendingProposal() && m.isDue(monitor.GetProposalDeadline()):
 		monitor.RecordCause(consensus.CauseTimeout)
 	}
 	if monitor.GetCause() == "" {

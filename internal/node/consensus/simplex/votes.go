@@ -79,6 +79,9 @@ func (m *Machine) tallyVote(signer quorum.ValidatorIndex, vote *Vote) {
 		m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
 		m.checkSupportedBlock(vote.BlockRef)
 	}
+	if vote.Kind == Complain && tally.VoteCount() == m.set.WeakQuorum() {
+		m.scheduleRules()
+	}
 }
 
 func (m *Machine) checkEquivocation(signer quorum.ValidatorIndex, earlierVotes [voteKindCount]*Vote, vote *Vote) {
