@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
@@ -153,7 +154,7 @@ func TestReversedLoanOrRepaymentLeavesNoTraceInTheInterestRate(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedBps, state.InterestRateBps)
 	}
-	f.requireSuccess(f.operator.SetMaxPremium(ctx, 100))
+	f.ExecuteCalls(0, &f.deployment.Lend, binding.PackSetVaultTerms(contracts.VaultTerms{DebtCeiling: common.Big0, MaxPremiumBps: 100}))
 	requireRate(30)
 	amount, update := lend.NewAmount(20_000), binding.PackUpdateInterestRate()
 	f.requireSuccess(f.borrower.Repay(ctx, f.borrower.Address(), common.Big1))

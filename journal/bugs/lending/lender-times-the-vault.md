@@ -1,0 +1,15 @@
+# A lender or borrower could time recoveries, losses and the interest rate
+
+**Found by.** A model reviewer, by reading.
+
+**Symptom.** In a test, a lender that supplied just before a recovery of 30,000 DUSD took 28,037 of it. A lender could redeem between a crash and its write-off. A loan that was reversed at once set everyone's premium.
+
+**Cause.** The assets changed in steps that anyone could foresee, and the premium was a sample of the utilization at a time of the caller's choice.
+
+**Fix.** A recovery vests over a year. A redemption needs every debt to be covered. The premium is recomputed after each loan, repayment and liquidation. See [the decision](../../decisions/lend-version-5.md).
+
+**Elsewhere.** A new loan or a seizure also recovers a written-off debt, and vests too. The first version of the fix let a stranger complete the check before the vault opened, when no debt is counted (`TestCheckBeforeTheVaultOpensHidesNoLoss`).
+
+**Cost.** Redemptions wait for a liquidation, or for an admin's write-off of an impaired loan. After a large fall or a reorg, the first redemption checks the whole book. With a vault, a repayment costs about 11,700 gas more than without.
+
+**Tests.** `TestRecoveryOfAWrittenOffDebtVestsOverAYear`, `TestNoLenderRedeemsAheadOfALoss`, `TestReversedLoanOrRepaymentLeavesNoTraceInTheInterestRate`, and the vault's fuzzer.
