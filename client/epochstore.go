@@ -73,13 +73,18 @@ func SelectEpochDirectory(genesisPath, fallbackDirectory string) (string, error)
 	return filepath.Join(configDirectory, "pinchain", EpochDirectoryName), nil
 }
 
-// openDefaultVerifier returns the verifier of Dial.
+// openDefaultVerifier returns the verifier of Dial. It knows the stored epochs as if its nodes had proven them, so
+// VerifyReceipt still accepts the proof of an earlier epoch.
 func openDefaultVerifier(genesisPath string) (*Verifier, error) {
 	directory, err := SelectEpochDirectory(genesisPath, "")
 	if err != nil || os.MkdirAll(directory, 0o755) != nil || unix.Access(directory, unix.W_OK) != nil {
 		return LoadVerifier(genesisPath)
 	}
-	return OpenVerifier(genesisPath, directory)
+	verifier, err := OpenVerifier(genesisPath, directory)
+	if err == nil {
+		verifier.startAtEpoch(verifier.trust.Load().network.Epochs.List()[0])
+	}
+	return verifier, err
 }
 
 // storeLatestEpoch touches the disk only if v has verified an epoch since the last success.

@@ -154,5 +154,8 @@ func TestDialRemembersAnEndedEpoch(t *testing.T) {
 		require.NoError(t, err)
 		t.Cleanup(connection.Close)
 		require.EqualValues(t, 1, connection.Verifier().Epoch(), "node %d", index)
+		block, proof := proveBlock(t, genesis, 7)
+		_, err = connection.Verifier().VerifyReceipt(block.Transactions[0].Hash(), proof)
+		require.NoError(t, err, "an exported proof of the ended epoch")
 	}
 }

@@ -34,8 +34,12 @@ type trustState struct {
 
 func newVerifier(network *protocol.Network) *Verifier {
 	verifier := &Verifier{network: network}
-	verifier.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
+	verifier.startAtEpoch(network)
 	return verifier
+}
+
+func (v *Verifier) startAtEpoch(network *protocol.Network) {
+	v.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
 }
 
 // LoadVerifier reads the genesis file at genesisPath, which must come from a trusted source.
@@ -69,7 +73,7 @@ func (v *Verifier) trustEpoch(network *protocol.Network) (err error) {
 			return err
 		}
 	}
-	v.trust.Store(&trustState{network: network, proofs: receiptproof.NewVerifier(network)})
+	v.startAtEpoch(network)
 	return nil
 }
 

@@ -28,7 +28,7 @@ var (
 	// publicPackage matches the packages through which any user reads the chain.
 	publicPackage = regexp.MustCompile(`^(client|client/pinapi)$`)
 	// supportPackage matches the contract bindings, the client's imports, and the test genesis.
-	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind|keccak|rlpencode|statefile|durablefs)|bitcoin|` +
+	supportPackage = regexp.MustCompile(`^(contracts|internal/(platform/(concurrency|watch|configfile|errkind|httptransport|keccak|rlpencode|statefile|durablefs)|bitcoin|` +
 		`protocol|protocol/(listtrie|protocoltest|quorum)|protocol/receiptproof))$`)
 )
 

@@ -8,6 +8,8 @@
 
 **Fix.** `Dial` stores it where `pinchain lend` does. `pinchain verify` uses no store, because it must be able to compare histories.
 
+**First attempt.** Starting from the stored epoch as from a checkpoint, as `OpenVerifier` does, made `VerifyReceipt` refuse exported proofs of earlier epochs. Four end-to-end tests showed that.
+
 **What remains.** A program without any writable directory still stores nothing, so that it keeps working.
 
 **Test.** `TestDialRemembersAnEndedEpoch` fails without the fix.
