@@ -29,12 +29,8 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/watch"
 )
 
-const (
-	// headerTimeout is the time without a transfer after which WaitForHeaders stops waiting.
-	headerTimeout = 10 * time.Second
-	// blockTimeout is the time without a transfer from a peer after which the next one is asked.
-	blockTimeout = 10 * time.Second
-)
+// headerTimeout is the time after which WaitForHeaders stops waiting for a peer that is silent or has nothing to add.
+const headerTimeout = 10 * time.Second
 
 // Config configures a Reader.
 type Config struct {
@@ -59,9 +55,8 @@ type Reader struct {
 
 	mutex      sync.Mutex
 	peerStates []peerState
-	requests   []*blockRequest
-	// preferredPeer delivered the last body, and is asked first.
-	preferredPeer peers.ID
+	// downloads has the blocks that callers wait for, in the order of their calls.
+	downloads []*download
 }
 
 type peerState struct {
@@ -69,19 +64,13 @@ type peerState struct {
 	tip *headertree.Node
 	// isSynced means that the current connection has delivered the peer's whole header chain.
 	isSynced bool
-}
-
-type blockRequest struct {
-	peer peers.ID
-	hash chainhash.Hash
-	// reply receives nil if the peer fails.
-	reply chan *btcutil.Block
+	bodies   bodySource
 }
 
 // Start connects to the peers in the background, until Stop.
 func Start(config Config) (_ *Reader, err error) {
 	r := &Reader{addresses: config.Peers, headers: headertree.New(config.Params)}
-	r.peerStates = slices.Repeat([]peerState{{tip: r.headers.Genesis()}}, len(config.Peers))
+	r.peerStates = slices.Repeat([]peerState{{tip: r.headers.Genesis(), bodies: bodySource{window: 1, latency: targetLatency}}}, len(config.Peers))
 	r.Set, err = peers.NewSet(peers.Config{
 		Params: config.Params, Addresses: config.Peers, Dial: config.Dial, Name: config.Name, Handler: peerHandler{r}, Logger: config.Logger,
 	})
@@ -98,20 +87,25 @@ func Start(config Config) (_ *Reader, err error) {
 // Stop closes the connections.
 func (r *Reader) Stop() { r.stop() }
 
-// WaitForHeaders returns the header with the most work, once every peer has delivered its header
-// chain. It stops waiting for silent peers after headerTimeout, and fails if all are silent or still syncing.
+// WaitForHeaders returns the header with the most work, once every peer has delivered its header chain. After headerTimeout
+// it waits only for a peer that is sending headers and has reported a greater height. It fails if all are silent or still syncing.
 func (r *Reader) WaitForHeaders(ctx context.Context) (*headertree.Node, error) {
-	for hasTimedOut := false; ; {
+	for startTime, isSilent := time.Now(), false; ; {
 		_, changed := r.progress.Watch()
 		waiting := r.listUnfinishedPeers()
 		tips, err := r.listSyncedTips()
-		if hasTimedOut || len(waiting) == 0 {
-			return selectMostWork(tips), err
+		best := selectMostWork(tips)
+		mayExtendBest := func(peer peers.ID) bool { return best == nil || r.GetStatus(peer).StartHeight > best.Height() }
+		if time.Since(startTime) >= headerTimeout {
+			waiting = slices.DeleteFunc(waiting, func(peer peers.ID) bool { return !mayExtendBest(peer) })
+		}
+		if isSilent || len(waiting) == 0 {
+			return best, err
 		}
 		select {
 		case <-changed:
 		case <-time.After(headerTimeout):
-			hasTimedOut = !slices.ContainsFunc(waiting, func(peer peers.ID) bool { return time.Since(r.GetStatus(peer).TransferTime) < headerTimeout })
+			isSilent = !slices.ContainsFunc(waiting, func(peer peers.ID) bool { return time.Since(r.GetStatus(peer).TransferTime) < headerTimeout })
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -162,68 +156,6 @@ func selectMostWork(tips []*headertree.Node) (best *headertree.Node) {
 	return best
 }
 
-// FetchBlock asks each peer in turn for the block of node, without witnesses.
-func (r *Reader) FetchBlock(ctx context.Context, node *headertree.Node) (*btcutil.Block, error) {
-	r.mutex.Lock()
-	first, peerCount := r.preferredPeer, peers.ID(len(r.addresses))
-	r.mutex.Unlock()
-	var causes []string
-	for offset := range peerCount {
-		peer := (first + offset) % peerCount
-		if !r.GetStatus(peer).ServesBlock(node.Height(), peerHandler{r}.GetLocatorStart(peer)) {
-			causes = append(causes, fmt.Sprintf("; %s: %s", r.addresses[peer], peers.DescribePruning(node)))
-			r.RecheckServices(peer)
-		} else if block := r.fetchFromPeer(ctx, peer, node.Hash()); block != nil {
-			return block, nil
-		} else {
-			causes = append(causes, fmt.Sprintf("; %s: it did not deliver the block", r.addresses[peer]))
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-	}
-	return nil, errkind.Unavailablef("no external peer delivered block %s%s", node.Ref(), strings.Join(causes, ""))
-}
-
-func (r *Reader) fetchFromPeer(ctx context.Context, peer peers.ID, hash chainhash.Hash) *btcutil.Block {
-	request := &blockRequest{peer: peer, hash: hash, reply: make(chan *btcutil.Block, 1)}
-	r.mutex.Lock()
-	r.requests = append(r.requests, request)
-	r.mutex.Unlock()
-	defer r.completeRequests(nil, func(other *blockRequest) bool { return other == request })
-	if !r.RequestBlock(peer, hash) {
-		return nil
-	}
-	// The reply may queue behind the other bodies of a scan.
-	ctx, cancel := context.WithTimeout(ctx, scanBatchBlocks*peers.MaxMessageDuration)
-	defer cancel()
-	for timeout := blockTimeout; timeout > 0; timeout = time.Until(r.GetStatus(peer).TransferTime.Add(blockTimeout)) {
-		select {
-		case block := <-request.reply:
-			return block
-		case <-time.After(timeout):
-		case <-ctx.Done():
-			return nil
-		}
-	}
-	return nil
-}
-
-// completeRequests removes the requests that match, and replies to them with block.
-func (r *Reader) completeRequests(block *btcutil.Block, matches func(*blockRequest) bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, request := range r.requests {
-		if matches(request) {
-			request.reply <- block
-			if block != nil {
-				r.preferredPeer = request.peer
-			}
-		}
-	}
-	r.requests = slices.DeleteFunc(r.requests, matches)
-}
-
 // peerHandler is the peers.Handler of a Reader.
 type peerHandler struct{ *Reader }
 
@@ -231,10 +163,10 @@ func (h peerHandler) SetConnected(peer peers.ID, isConnected bool) {
 	if isConnected {
 		return
 	}
-	h.mutex.Lock()
-	h.peerStates[peer].isSynced = false
-	h.mutex.Unlock()
-	h.completeRequests(nil, func(request *blockRequest) bool { return request.peer == peer })
+	h.updateDownloads(func() {
+		h.peerStates[peer].isSynced = false
+		h.endRequests(peer, nil, func(blockRequest) bool { return true })
+	})
 }
 
 func (h peerHandler) GetLocatorStart(peer peers.ID) *headertree.Node {
@@ -277,9 +209,9 @@ func (h peerHandler) HandleBlock(_ context.Context, peer peers.ID, raw []byte) {
 	if message := new(wire.MsgBlock); parsed.CheckCommitment() == nil && message.DeserializeNoWitness(bytes.NewReader(raw)) == nil {
 		block = btcutil.NewBlockFromBlockAndBytes(message, raw)
 	}
-	h.completeRequests(block, func(request *blockRequest) bool { return request.peer == peer && request.hash == parsed.Hash })
+	h.handleReply(peer, parsed.Hash, block)
 }
 
 func (h peerHandler) HandleNotFound(peer peers.ID, hash chainhash.Hash) {
-	h.completeRequests(nil, func(request *blockRequest) bool { return request.peer == peer && request.hash == hash })
+	h.handleReply(peer, hash, nil)
 }

@@ -2,7 +2,6 @@ package chainreader
 
 import (
 	"context"
-	"sync"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -93,18 +92,8 @@ func (r *Reader) resolveCursor(cursor Cursor, best *headertree.Node) (*headertre
 // their headers, the blocks up to the first failure, and that failure.
 func (r *Reader) FetchBatch(ctx context.Context, ancestor, target *headertree.Node) ([]*headertree.Node, []*btcutil.Block, error) {
 	nodes := headertree.ListPath(ancestor, target.Ancestor(min(target.Height(), ancestor.Height()+scanBatchBlocks)))
-	blocks, errs := make([]*btcutil.Block, len(nodes)), make([]error, len(nodes))
-	var fetches sync.WaitGroup
-	for index, node := range nodes {
-		fetches.Go(func() { blocks[index], errs[index] = r.FetchBlock(ctx, node) })
-	}
-	fetches.Wait()
-	for index, err := range errs {
-		if err != nil {
-			return nodes, blocks[:index], err
-		}
-	}
-	return nodes, blocks, nil
+	blocks, err := r.fetchBlocks(ctx, nodes)
+	return nodes, blocks, err
 }
 
 // truncateCandidates replaces each tip that descends from missing with the parent of missing.
