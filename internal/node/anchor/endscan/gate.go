@@ -56,6 +56,7 @@ type Gate struct {
 	// missedScanner is set while the gate is closed and scanner is below answered. Anyone can delay scanner with
 	// uncertified anchors, so this one searches only the blocks that the node has not answered beside.
 	missedScanner atomic.Pointer[Scanner]
+	omitted       *omittedScan
 	answered      watch.Value[position]
 	// saved belongs to advanceState.
 	saved record
@@ -74,6 +75,9 @@ func OpenGate(config GateConfig) (*Gate, error) {
 		return nil, err
 	}
 	g := &Gate{config: config, period: getProtectedPeriod(config.Network), scanner: scanner}
+	if g.omitted, err = openOmittedScan(scanner); err != nil {
+		return nil, err
+	}
 	if !config.IsDiskContinuous {
 		// The disk counts as continuous at the next start, which must not find the record of the copy.
 		return g, g.saveRecord(record{})
@@ -90,11 +94,15 @@ func OpenGate(config GateConfig) (*Gate, error) {
 
 // CheckEnd returns an error that wraps ErrEpochEnded from the first confirmation of an end anchor that the node's epochs lack.
 func (g *Gate) CheckEnd() error {
-	err := g.scanner.checkEnd(g.scanner.published.Load())
-	if missed := g.missedScanner.Load(); err == nil && missed != nil {
-		return missed.checkEnd(missed.published.Load())
+	for _, scanner := range []*Scanner{g.scanner, g.missedScanner.Load(), g.omitted.scanner.Load()} {
+		if scanner == nil {
+			continue
+		}
+		if err := scanner.checkEnd(scanner.published.Load()); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // CheckEpochs returns an error that wraps errkind.ErrUnavailable while a node that is otherwise current must not answer.
@@ -164,6 +172,7 @@ func (g *Gate) Run(ctx context.Context) error {
 	group.Go(func() error {
 		return g.followTip(ctx, func(_ context.Context, tip *headertree.Node) error { return g.advanceState(tip) })
 	})
+	group.Go(func() error { return g.followTip(ctx, g.omitted.scanChain) })
 	group.Go(func() error { return g.logRefusals(ctx) })
 	return group.Wait()
 }
@@ -189,7 +198,7 @@ func (g *Gate) scanMissedBlocks(ctx context.Context, tip *headertree.Node) error
 	if missed == nil && !g.isOpen() && answered.Height > g.scanner.published.Load().Scanned.Height {
 		config := g.config.Config
 		config.FS, config.Directory = vfs.NewMem(), ""
-		missed = newScanner(config, progress{Scanned: answered})
+		missed = newScanner(config, progressFileName, progress{Scanned: answered})
 		g.missedScanner.Store(missed)
 	}
 	if missed == nil {

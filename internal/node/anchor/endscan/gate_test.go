@@ -210,3 +210,26 @@ func TestAgeOfTheTipFollowsTheClocksOfTheExternalPeers(t *testing.T) {
 		require.ErrorContains(t, h.syncAndCheck(), SkipCommand)
 	})
 }
+
+// receiveFutureDatedBlocks has the peer of a returning node stop at count old blocks whose timestamps are ahead of the clock.
+func (h *harness) receiveFutureDatedBlocks(count int) {
+	h.missBlocks()
+	tip := h.chain.Tip.Ancestor(30)
+	for index := range count {
+		tip = h.chain.External.MineCustomBlock(tip, func(block *wire.MsgBlock) {
+			block.Header.Timestamp = time.Now().Add(time.Hour + time.Duration(index)*time.Second)
+		})
+	}
+	nodes, err := h.Headers().AddHeaders(tip.ListHeadersAbove(30))
+	require.NoError(h.t, err)
+	h.receiveChain(nodes[count-1])
+}
+
+func TestFiveFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
+	for count := 2; count <= 5; count++ {
+		runWithClock(t, func(_ *testing.T, h *harness) {
+			h.receiveFutureDatedBlocks(count)
+			h.requireLastingRefusal()
+		})
+	}
+}

@@ -34,3 +34,13 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 		require.Less(t, checkCount.Load(), int64(anchorCount), "signature checks")
 	})
 }
+
+// Such headers are also those of a current chain that has resumed after a pause.
+func TestSixFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
+	var err error
+	runWithClock(t, func(_ *testing.T, h *harness) {
+		h.receiveFutureDatedBlocks(6)
+		err = h.scanAndCheck()
+	})
+	knownbug.ExpectFailure(t, "refusal", func(t testing.TB) { require.Error(t, err, "refusal") })
+}

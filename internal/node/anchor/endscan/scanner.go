@@ -70,6 +70,10 @@ type Config struct {
 type Scanner struct {
 	config Config
 	codec  anchorscript.Codec
+	// fileName is that of the progress.
+	fileName string
+	// recordOmission, which a Gate sets, runs before the scan omits the child of parent.
+	recordOmission func(parent position) error
 
 	progress
 	saved    progress
@@ -89,8 +93,10 @@ type Scanner struct {
 }
 
 // Open loads the progress.
-func Open(config Config) (*Scanner, error) {
-	saved, err := loadRecord[progress](config, progressFileName)
+func Open(config Config) (*Scanner, error) { return openScanner(config, progressFileName) }
+
+func openScanner(config Config, fileName string) (*Scanner, error) {
+	saved, err := loadRecord[progress](config, fileName)
 	if err != nil {
 		return nil, err
 	}
@@ -99,11 +105,11 @@ func Open(config Config) (*Scanner, error) {
 	} else if saved.BeforeGap != (position{}) {
 		saved = progress{Scanned: saved.BeforeGap}
 	}
-	return newScanner(config, saved), nil
+	return newScanner(config, fileName, saved), nil
 }
 
-func newScanner(config Config, start progress) *Scanner {
-	s := &Scanner{config: config, codec: anchorscript.NewCodec(config.Network), progress: start, saved: start}
+func newScanner(config Config, fileName string, start progress) *Scanner {
+	s := &Scanner{config: config, fileName: fileName, codec: anchorscript.NewCodec(config.Network), progress: start, saved: start}
 	s.published.Store(start)
 	s.isAwaited.Store(true)
 	return s
@@ -171,7 +177,7 @@ func (s *Scanner) saveProgress() error {
 		return nil
 	}
 	s.saved, s.saveTime = s.progress, time.Now()
-	return locateFile[progress](s.config, progressFileName).Write(s.progress)
+	return locateFile[progress](s.config, s.fileName).Write(s.progress)
 }
 
 func (s *Scanner) moveTo(block *headertree.Node, epoch quorum.Epoch) {
@@ -180,7 +186,7 @@ func (s *Scanner) moveTo(block *headertree.Node, epoch quorum.Epoch) {
 
 // selectNextBlock applies a reorg and the node's epochs to the progress. It returns nil if the scan must wait.
 func (s *Scanner) selectNextBlock(tip *headertree.Node) *headertree.Node {
-	if tip.Height() < s.Scanned.Height {
+	if tip.Height() < s.Scanned.Height && !s.isScannedChainReplaced(tip) {
 		return nil
 	}
 	scanned := s.findScannedAncestor(tip)
@@ -199,17 +205,23 @@ func (s *Scanner) selectNextBlock(tip *headertree.Node) *headertree.Node {
 	}
 }
 
+// isScannedChainReplaced tells a shorter chain with more work from a tip that lags, as after a restart.
+func (s *Scanner) isScannedChainReplaced(tip *headertree.Node) bool {
+	scanned := s.config.Observer.Headers().Get(s.Scanned.Hash)
+	return scanned != nil && tip.HasMoreWork(scanned)
+}
+
 // findScannedAncestor compares hashes, because tip may be in the downloader's header tree.
 func (s *Scanner) findScannedAncestor(tip *headertree.Node) *headertree.Node {
-	if ancestor := tip.Ancestor(s.Scanned.Height); ancestor.Hash() == s.Scanned.Hash {
+	if ancestor := tip.Ancestor(s.Scanned.Height); ancestor != nil && ancestor.Hash() == s.Scanned.Hash {
 		return ancestor
 	}
 	for node := s.config.Observer.Headers().Get(s.Scanned.Hash); node != nil; node = node.Parent() {
-		if ancestor := tip.Ancestor(node.Height()); ancestor.Hash() == node.Hash() {
+		if ancestor := tip.Ancestor(node.Height()); ancestor != nil && ancestor.Hash() == node.Hash() {
 			return ancestor
 		}
 	}
-	return tip.Ancestor(min(s.Scanned.Height, s.config.Network.External.PinHeight))
+	return tip.Ancestor(min(tip.Height(), s.Scanned.Height, s.config.Network.External.PinHeight))
 }
 
 func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) error {
@@ -218,10 +230,7 @@ func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) err
 		block, err = s.downloadBlock(ctx, node, tip)
 	}
 	if errors.Is(err, errkind.ErrUnavailable) {
-		if node.Height() <= s.waivedHeight.Load() {
-			s.moveTo(node, s.config.Network.Epochs.Latest().Load().Epoch()) // The block may have ended any earlier epoch.
-		}
-		return nil
+		return s.omitIfWaived(node)
 	}
 	if err != nil {
 		return err
@@ -234,6 +243,17 @@ func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) err
 		s.End = end.Checkpoint
 	}
 	return err
+}
+
+func (s *Scanner) omitIfWaived(node *headertree.Node) error {
+	if node.Height() > s.waivedHeight.Load() {
+		return nil
+	}
+	if err := s.recordOmission(position{node.Parent().Hash(), node.Height() - 1, s.Scanned.Epoch}); err != nil {
+		return err
+	}
+	s.moveTo(node, s.config.Network.Epochs.Latest().Load().Epoch()) // The block may have ended any earlier epoch.
+	return nil
 }
 
 // findAnchor returns the first of anchors that matches, or nil.

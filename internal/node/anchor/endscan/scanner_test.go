@@ -1,11 +1,18 @@
 package endscan
 
 import (
+	"math/big"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/btcsuite/btcd/blockchain"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
@@ -95,4 +102,58 @@ func TestBlocksThatAnEarlierReleaseSkippedAreSearched(t *testing.T) {
 	require.NoError(t, locateFile[progress](h.config.Config, progressFileName).Write(stored))
 	h.restartNode()
 	require.ErrorIs(t, h.syncAndCheck(), ErrEpochEnded)
+}
+
+func TestOmittedBlocksAreSearchedOnceAPeerHasThem(t *testing.T) {
+	for _, isHidden := range []bool{false, true} {
+		h := newHarness(t)
+		if end := h.anchorChange(10); !isHidden {
+			require.NoError(t, h.network.Epochs.Append(end, nil))
+		}
+		h.chain.MineEmptyBlocks(40)
+		h.firstBodyHeight = 30
+		h.requestSkip()
+		require.NoError(t, h.syncAndCheck())
+		require.NoError(t, h.scanAndCheck())
+		require.Equal(t, h.chain.Tip.Ref.Height, h.gate.scanner.Scanned.Height)
+		require.NoError(t, h.gate.omitted.scanChain(t.Context(), h.tip.Load()))
+		require.NoError(t, h.gate.CheckEpochs(), "no answer waits for the omitted blocks")
+
+		h.config.Peers = []string{peerstest.StartPeer(t, h.chain.External, h.chain.Tip).Address()}
+		h.restartNode()
+		require.NoError(t, h.gate.omitted.scanChain(t.Context(), h.chain.GetTipNode()))
+		if h.restartNode(); isHidden {
+			require.ErrorIs(t, h.syncAndCheck(), ErrEpochEnded)
+		} else {
+			require.NoError(t, h.syncAndCheck())
+			require.Nil(t, h.gate.omitted.scanner.Load())
+		}
+	}
+}
+
+func TestScanFollowsAShorterBranchWithMoreWork(t *testing.T) {
+	h := newHarness(t)
+	params, err := bitcoin.Retarget.Params()
+	require.NoError(t, err)
+	chain := bitcointest.NewChainWithParams(params, 10)
+	h.chain.Headers = headertree.New(params)
+	// The first retarget multiplies the target by sixteenthCount/16.
+	mineBranch := func(interval time.Duration, sixteenthCount int64, length int) *headertree.Node {
+		target := new(big.Int).Mul(blockchain.CompactToBig(params.PowLimitBits), big.NewInt(sixteenthCount))
+		bits, tip := blockchain.BigToCompact(target.Rsh(target, 4)), chain.Genesis
+		for range length {
+			tip = chain.MineCustomBlock(tip, func(block *wire.MsgBlock) {
+				if block.Header.Timestamp = tip.Header.Timestamp.Add(interval); tip.Ref.Height >= 7 {
+					block.Header.Bits = bits
+				}
+			})
+		}
+		nodes, err := h.Headers().AddHeaders(tip.ListHeadersAbove(0))
+		require.NoError(t, err)
+		return nodes[length-1]
+	}
+	longer, heavier := mineBranch(3*time.Second, 16, 15), mineBranch(time.Second, 7, 13)
+	h.gate.scanner.moveTo(longer, 0)
+	require.Nil(t, h.gate.scanner.selectNextBlock(longer.Parent()), "a lagging tip discards no progress")
+	require.Same(t, heavier.Ancestor(1), h.gate.scanner.selectNextBlock(heavier))
 }
