@@ -66,6 +66,7 @@ type RPCConfig struct {
 	ListenAddress  string   `toml:"listen_address"  comment:"The host:port of the server."`
 	AllowedHosts   []string `toml:"allowed_hosts"   comment:"Host header names to accept besides localhost and IP addresses, or '*' for all. The check stops DNS rebinding."`
 	AllowedOrigins []string `toml:"allowed_origins" comment:"Web origins whose pages may call the server, such as 'https://app.example', or '*' for all."`
+	TrustedProxies []string `toml:"trusted_proxies" comment:"IP addresses or CIDR prefixes of the portals and reverse proxies in front of the server. Each must append its client's address to X-Forwarded-For. Their clients then get separate shares of the server."`
 }
 
 // GetLocalURL returns the URL at which this machine reaches the server of a validated configuration.

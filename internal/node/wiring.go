@@ -178,7 +178,8 @@ func (v *validator) wireServer() (err error) {
 	v.server, err = rpc.New(rpc.Config{
 		Network: v.network, GetEpoch: v.describeEpoch, Version: Version, Now: v.config.readClock, GetPublisherStatus: v.getPublisherStatus, Logger: v.getLogger("rpc"),
 		ListenAddress: v.config.RPC.ListenAddress, AllowedHosts: v.config.RPC.AllowedHosts, AllowedOrigins: v.config.RPC.AllowedOrigins,
-		Pages: &v.pages, PeerBlocks: &v.peerBlocks, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
+		TrustedProxies: v.config.RPC.TrustedProxies,
+		Pages:          &v.pages, PeerBlocks: &v.peerBlocks, ObserveSubmission: v.observeSubmission, ListValidators: v.listValidators,
 		Finalized: v.payloads.Last(), Chain: v.chain, Checkpoints: current, Pool: v.path.Pool, Observer: v.getHistory(), Mesh: current,
 		ListEvidence: v.listEvidence, GetLeadership: v.getLeadership, GetSyncStatus: v.getSyncStatus, GetPayload: v.payloads.GetPayload,
 	})

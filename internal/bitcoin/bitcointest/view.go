@@ -21,6 +21,11 @@ func (c *Chain) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	return c.NewView(pin), nil
 }
 
+// GetHistoricalView is GetView with the observer's signature.
+func (c *Chain) GetHistoricalView(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	return c.GetView(pinHash)
+}
+
 // WaitView is GetView with the observer's signature. It does not wait.
 func (c *Chain) WaitView(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	return c.GetView(pinHash)

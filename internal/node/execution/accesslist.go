@@ -25,7 +25,7 @@ func (s *State) CreateAccessList(ctx context.Context, call ethereum.CallMsg) (Ac
 	if err != nil {
 		return AccessListResult{}, err
 	}
-	simulation, err := s.newSimulation(call)
+	simulation, err := s.newSimulation(ctx, call)
 	if err != nil {
 		return AccessListResult{}, err
 	}

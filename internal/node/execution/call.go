@@ -55,7 +55,7 @@ func (e *CallError) Unwrap() error { return e.cause }
 // A failure of the call itself is a *RevertError or a *CallError. errkind.ErrUnavailable means
 // that the view at the pin is no longer held.
 func (s *State) Call(ctx context.Context, call ethereum.CallMsg) ([]byte, error) {
-	simulation, err := s.newSimulation(call)
+	simulation, err := s.newSimulation(ctx, call)
 	if err != nil {
 		return nil, err
 	}
@@ -72,7 +72,7 @@ func limitCallGas(gasLimit uint64) uint64 { return min(cmp.Or(gasLimit, MaxCallG
 // EstimateGas returns a gas limit with which call succeeds as a transaction, close to the least
 // one. Its errors are those of Call.
 func (s *State) EstimateGas(ctx context.Context, call ethereum.CallMsg) (uint64, error) {
-	simulation, err := s.newSimulation(call)
+	simulation, err := s.newSimulation(ctx, call)
 	if err != nil {
 		return 0, err
 	}
@@ -125,12 +125,12 @@ type simulation struct {
 }
 
 // newSimulation returns a simulation whose view the caller must release.
-func (s *State) newSimulation(call ethereum.CallMsg) (*simulation, error) {
+func (s *State) newSimulation(ctx context.Context, call ethereum.CallMsg) (*simulation, error) {
 	message, err := convertCall(call, s.header.BaseFee)
 	if err != nil {
 		return nil, &CallError{err}
 	}
-	view, err := s.processor.views.GetView(s.header.Payload.Pin.Hash)
+	view, err := s.processor.views.GetHistoricalView(ctx, s.header.Payload.Pin.Hash)
 	if err != nil {
 		return nil, fmt.Errorf("view at the pin of block %d: %w", s.header.Payload.Height, err)
 	}
@@ -148,8 +148,8 @@ func (e environment) simulateMessage(ctx context.Context, overlay *state.Overlay
 	e.isSimulation = true
 	machine := e.newMachine(ctx, overlay)
 	defer machine.releaseResources()
-	if machine.announceLongWork(ctx, message); ctx.Err() != nil {
-		return nil, ctx.Err()
+	if err := machine.announceLongWork(ctx, message); err != nil {
+		return nil, err
 	}
 	var (
 		result    core.ExecutionResult

@@ -42,8 +42,9 @@ const (
 type Views interface {
 	// WaitView blocks until the view at a certified pin is available, or until ctx ends.
 	WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error)
-	// GetView never blocks. It returns errkind.ErrUnavailable for a view that is not available.
-	GetView(pinHash chainhash.Hash) (bitcoin.View, error)
+	// GetHistoricalView waits for no download. It returns errkind.ErrUnavailable for a view that is not available.
+	// It and the queries of its view call longwork.Declare before they rebuild anything, and stop when ctx ends.
+	GetHistoricalView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error)
 }
 
 // Config configures a Chain.

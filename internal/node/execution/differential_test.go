@@ -100,7 +100,7 @@ func (r *referenceChain) computeRoot(t *rapid.T) common.Hash {
 // executeBlock replaces every field of header that depends on execution, except the work report.
 func (r *referenceChain) executeBlock(t *rapid.T, header *types.Header, payload *protocol.SealedPayload, works []protocol.TransactionWork) *execution.Block {
 	chainConfig := execution.NewChainConfig(r.config.Network)
-	view, err := r.config.Views.GetView(payload.Pin.Hash)
+	view, err := r.config.Views.GetHistoricalView(context.Background(), payload.Pin.Hash)
 	require.NoError(t, err)
 	defer view.Release()
 	evm := vm.NewEVM(vm.BlockContext{
@@ -254,7 +254,7 @@ func TestSerialAndParallelExecutionMatchGoEthereum(t *testing.T) {
 		config := h.Config
 		config.Network = network
 		config.Views = viewsFunc(func(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
-			view, err := h.Config.Views.GetView(pinHash)
+			view, err := h.Config.Views.GetHistoricalView(context.Background(), pinHash)
 			return checksumView{view}, err
 		})
 		reference, serial, parallel := newReferenceChain(t, config), openInMemory(t, config, 1, 0), openInMemory(t, config, 4, 1<<20)

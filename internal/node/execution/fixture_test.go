@@ -73,7 +73,7 @@ func (f viewsFunc) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoi
 	return f(ctx, pinHash)
 }
 
-func (f viewsFunc) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
+func (f viewsFunc) GetHistoricalView(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
 	return f(context.Background(), pinHash)
 }
 

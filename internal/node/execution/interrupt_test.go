@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 )
 
 func TestCanceledSimulationStopsInCodeWithoutJumps(t *testing.T) {
@@ -36,7 +36,7 @@ func TestCanceledSimulationStopsInCodeWithoutJumps(t *testing.T) {
 				}
 			},
 		}
-		err := state.TraceCall(execution.WithLongWorkHook(ctx, cancel), ethereum.CallMsg{Data: code.Op(vm.STOP).Bytes()}, hooks)
+		err := state.TraceCall(longwork.WithHook(ctx, cancel), ethereum.CallMsg{Data: code.Op(vm.STOP).Bytes()}, hooks)
 		require.ErrorIs(t, err, context.Canceled, name)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -80,7 +81,9 @@ func (p *processor) startPrefetch(ctx context.Context, ancestor *derivedBlock, p
 			return
 		}
 		// A later pin has the same records on disk, but may be unavailable, or ahead of the index's cache.
-		view, err := p.views.GetView(ancestor.Payload.Pin.Hash)
+		viewCtx, refuseLongWork := context.WithCancel(ctx)
+		defer refuseLongWork()
+		view, err := p.views.GetHistoricalView(longwork.WithHook(viewCtx, refuseLongWork), ancestor.Payload.Pin.Hash)
 		if err != nil {
 			return
 		}

@@ -89,13 +89,13 @@ type barrierView struct {
 	deadline context.Context
 }
 
-func (v *barrierViews) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
-	view, err := v.Chain.GetView(pinHash)
+func (v *barrierViews) GetHistoricalView(_ context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	view, err := v.GetView(pinHash)
 	return barrierView{view, v, nil}, err
 }
 
 func (v *barrierViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
-	view, err := v.Chain.GetView(pinHash)
+	view, err := v.GetView(pinHash)
 	return barrierView{view, v, ctx}, err
 }
 

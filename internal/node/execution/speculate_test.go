@@ -25,7 +25,7 @@ func (f waitOnlyViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (bi
 	return f(ctx, pinHash)
 }
 
-func (waitOnlyViews) GetView(chainhash.Hash) (bitcoin.View, error) {
+func (waitOnlyViews) GetHistoricalView(context.Context, chainhash.Hash) (bitcoin.View, error) {
 	return nil, errkind.ErrUnavailable
 }
 

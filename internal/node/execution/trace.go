@@ -24,7 +24,7 @@ var errSystemTransaction = errors.New("the system transaction runs no code, and 
 // TraceCall is Call under hooks. A revert or an exception is part of the trace, not an error. Of the hooks on
 // state changes, only OnLog is called.
 func (s *State) TraceCall(ctx context.Context, call ethereum.CallMsg, hooks *tracing.Hooks) error {
-	simulation, err := s.newSimulation(call)
+	simulation, err := s.newSimulation(ctx, call)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (c *Chain) TraceTransaction(ctx context.Context, payload *protocol.SealedPa
 	if block.Senders[index] == system.Sender {
 		return &CallError{errSystemTransaction}
 	}
-	view, err := c.processor.views.GetView(payload.Pin.Hash)
+	view, err := c.processor.views.GetHistoricalView(ctx, payload.Pin.Hash)
 	if err != nil {
 		return fmt.Errorf("view at the pin of block %d: %w", payload.Height, err)
 	}

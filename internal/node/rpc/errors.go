@@ -85,7 +85,7 @@ func (s *Server) convertError(err error) *rpcError {
 		return convertUnavailable(err, s.config.GetSyncStatus())
 	case errors.Is(err, context.DeadlineExceeded):
 		return newError(codeRefused, "execution aborted (timeout = %v)", readTimeout)
-	case isRefusal, isFailedCall, errors.Is(err, execution.ErrStatePruned), errors.Is(err, context.Canceled):
+	case isRefusal, isFailedCall, errors.Is(err, execution.ErrStatePruned), errors.Is(err, errkind.ErrNotRetained), errors.Is(err, context.Canceled):
 		return newError(codeRefused, "%v", err)
 	default:
 		s.config.Logger.Error("RPC request failed", "error", err)

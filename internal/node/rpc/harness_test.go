@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,6 +65,7 @@ type testNode struct {
 	isLate          watch.Value[bool]
 	// These errors, if set, are the results of CheckCurrent, FindCertificate and GetView.
 	currentError, certificateError, viewError watch.Value[error]
+	observeViewContext                        atomic.Pointer[func(context.Context) error]
 	// waitForConfirmation, if set, implements WaitForConfirmation.
 	waitForConfirmation watch.Value[func(context.Context, time.Time) error]
 	// fetchedHeight is that of the last RecordFetched.
@@ -100,7 +102,12 @@ func (*testNode) CertifyAncestor(protocol.Height) (protocol.CertifiedCheckpoint,
 	panic("testNode has no earlier epoch")
 }
 
-func (n *testNode) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
+func (n *testNode) GetHistoricalView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	if observe := n.observeViewContext.Load(); observe != nil {
+		if err := (*observe)(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := n.viewError.Load(); err != nil {
 		return nil, err
 	}

@@ -14,13 +14,17 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/merkle"
+	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
+// longBodyBytes is the size of an external block from which decoding and hashing it can take a fairshare.TimeSlice.
+const longBodyBytes = 256 << 10
+
 // GetMerkleProof implements pin_getMerkleProof.
 func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height uint32, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveView(ctx, getOrZero(id), func(_ protocol.PayloadHeader, view bitcoin.View) (any, error) {
+	return api.server.serveView(ctx, getOrZero(id), func(ctx context.Context, _ protocol.PayloadHeader, view bitcoin.View) (any, error) {
 		header, isPinned := view.GetHeader(bitcoin.Height(height))
 		if !isPinned {
 			return nil, errNullResult
@@ -30,6 +34,11 @@ func (api pinAPI) GetMerkleProof(ctx context.Context, txid common.Hash, height u
 			return nil, newError(codeRefused, "this node does not hold the body of external block %d", height)
 		} else if err != nil {
 			return nil, err
+		}
+		if len(body) >= longBodyBytes {
+			if err := fairshare.DeclareLong(ctx); err != nil {
+				return nil, err
+			}
 		}
 		block, err := btcutil.NewBlockFromBytes(body)
 		if err != nil {

@@ -41,7 +41,7 @@ func (a *outpointArguments) UnmarshalJSON(data []byte) error {
 
 // GetOutputs implements pin_getOutputs.
 func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, len(arguments), getOrZero(id), func(block protocol.PayloadHeader, view bitcoin.View) (any, error) {
+	return api.server.serveQueries(ctx, len(arguments), getOrZero(id), func(_ context.Context, block protocol.PayloadHeader, view bitcoin.View) (any, error) {
 		outpoints, answers := make([]wire.OutPoint, len(arguments)), make([]bitcoin.Output, len(arguments))
 		for index, argument := range arguments {
 			if argument.Txid == nil || argument.Vout == nil {
@@ -62,7 +62,7 @@ func (api pinAPI) GetOutputs(ctx context.Context, arguments outpointArguments, i
 
 // GetConfirmations implements pin_getConfirmations.
 func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id *pinapi.BlockID) (json.RawMessage, error) {
-	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(block protocol.PayloadHeader, view bitcoin.View) (result any, err error) {
+	return api.server.serveQueries(ctx, len(txids), getOrZero(id), func(_ context.Context, block protocol.PayloadHeader, view bitcoin.View) (result any, err error) {
 		hashes, confirmations := make([]chainhash.Hash, len(txids)), make([]uint32, len(txids))
 		for index, txid := range txids {
 			hashes[index] = bitcoin.FromDisplayOrder(txid)
@@ -74,7 +74,7 @@ func (api pinAPI) GetConfirmations(ctx context.Context, txids []common.Hash, id 
 	})
 }
 
-type viewReader func(protocol.PayloadHeader, bitcoin.View) (any, error)
+type viewReader func(context.Context, protocol.PayloadHeader, bitcoin.View) (any, error)
 
 // serveQueries is serveView for a list of keys.
 func (s *Server) serveQueries(ctx context.Context, keyCount int, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
@@ -86,17 +86,17 @@ func (s *Server) serveQueries(ctx context.Context, keyCount int, id pinapi.Block
 
 // serveView replies with the result of read on the view at the pin of a block.
 func (s *Server) serveView(ctx context.Context, id pinapi.BlockID, read viewReader) (json.RawMessage, error) {
-	return s.serveAtBlock(ctx, id, func(_ context.Context, chain snapshot) (any, error) {
+	return s.serveAtBlock(ctx, id, func(ctx context.Context, chain snapshot) (any, error) {
 		header, err := chain.getHeader(id)
 		if err != nil {
 			return nil, requireBlock(id, err)
 		}
-		view, err := s.config.Observer.GetView(header.Payload.Pin.Hash)
+		view, err := s.config.Observer.GetHistoricalView(declareLongWork(ctx), header.Payload.Pin.Hash)
 		if err != nil {
 			return nil, chain.classifyMissingData(header.Payload.Height, err)
 		}
 		defer view.Release()
-		return read(header.Payload, view)
+		return read(ctx, header.Payload, view)
 	})
 }
 

@@ -85,7 +85,7 @@ func (s *Server) parseScriptHash(text string) (scriptHash common.Hash, _ error) 
 }
 
 func (s *Server) serveScriptView(ctx context.Context, id pinapi.BlockID, read func(protocol.PayloadHeader, bitcoin.ScriptView) (any, error)) (json.RawMessage, error) {
-	return s.serveView(ctx, id, func(block protocol.PayloadHeader, view bitcoin.View) (any, error) {
+	return s.serveView(ctx, id, func(_ context.Context, block protocol.PayloadHeader, view bitcoin.View) (any, error) {
 		scripts, err := bitcoin.ConvertToScriptView(view)
 		if err != nil {
 			return nil, err

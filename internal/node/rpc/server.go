@@ -60,7 +60,7 @@ type Checkpoints interface {
 
 // Observer is the part of observer.Observer that the server needs.
 type Observer interface {
-	GetView(pinHash chainhash.Hash) (bitcoin.View, error)
+	GetHistoricalView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error)
 	GetRawBlock(hash chainhash.Hash) ([]byte, error)
 	ExpectsPinnedBody(height bitcoin.Height) bool
 	GetStatus() observer.Status
@@ -84,6 +84,8 @@ type Config struct {
 	// AllowedOrigins lists the web origins, such as "https://app.example", whose pages may call the
 	// server. "*" allows all. A request without an Origin header is always allowed.
 	AllowedOrigins []string
+	// TrustedProxies is the argument of jsonrpc.ParseTrustedProxies.
+	TrustedProxies []string
 	// Version is the program version in web3_clientVersion.
 	Version string
 	// Now is the clock in pin_getStatus, and that of Checkpoints.
@@ -161,6 +163,10 @@ func New(config Config) (*Server, error) {
 	if err := validateAccessLists(config); err != nil {
 		return nil, err
 	}
+	proxies, err := jsonrpc.ParseTrustedProxies(config.TrustedProxies)
+	if err != nil {
+		return nil, fmt.Errorf("rpc.trusted_proxies: %w", err)
+	}
 	s := &Server{
 		config:           config,
 		startingHeight:   config.Chain.Head().Load().Height(),
@@ -181,6 +187,7 @@ func New(config Config) (*Server, error) {
 	s.workers.SetYieldCondition(s.observeBacklog)
 	s.headNotifications = newHeightCache(s.encodeHeader)
 	s.transport = jsonrpc.NewServer(s.workers, fairshare.NewThrottle(countTransportCores()), config.Logger)
+	s.transport.SetTrustedProxies(proxies)
 	for namespace, api := range map[string]any{"eth": ethAPI{s}, "pin": pinAPI{s}, "debug": debugAPI{s}, "net": netAPI{s}, "web3": web3API{s}} {
 		if err := s.RegisterAPI(namespace, api); err != nil {
 			return nil, err

@@ -22,6 +22,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
@@ -72,6 +73,15 @@ func TestLongReadsAreRefusedRetryablyAndBlockNoShortOne(t *testing.T) {
 		err := receiveValue(t, results)
 		require.True(t, client.IsOverloaded(err) && client.IsRetryable(err), "%v", err)
 	}
+}
+
+func TestLongWorkOfAViewNeedsAPermit(t *testing.T) {
+	t.Parallel()
+	node := startNode(t)
+	node.occupyWorkers(countReadWorkers()/2, node.server.workers.RunLongTask)
+	node.observeViewContext.Store(new(longwork.Declare))
+	err := getError(node.callMethod("pin_getSpender", common.Hash{}))
+	require.True(t, client.IsOverloaded(err), "%v", err)
 }
 
 func TestStatusMethodsNeedNoReadWorker(t *testing.T) {

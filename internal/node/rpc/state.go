@@ -18,6 +18,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 )
 
 // stateReader returns the result of a read of one state.
@@ -177,9 +178,9 @@ func bindSimulation[Result any](s *Server, arguments callArguments, overrides *s
 	}
 }
 
-// declareLongWork keeps a simulation from starting a long precompile call on a worker for short reads.
+// declareLongWork keeps a read from starting long work, such as a large precompile call, on a worker for short reads.
 func declareLongWork(ctx context.Context) context.Context {
-	return execution.WithLongWorkHook(ctx, func() { _ = fairshare.DeclareLong(ctx) }) // A refusal cancels ctx.
+	return longwork.WithHook(ctx, func() { _ = fairshare.DeclareLong(ctx) }) // A refusal cancels ctx.
 }
 
 // Call implements eth_call.

@@ -52,3 +52,11 @@ func TestMissingViewOfAPrunedBlockIsPermanent(t *testing.T) {
 	requireCode(t, pinapi.CodeHistoryPruned, "pruned history", getOutputs(firstRetainedHeight-1))
 	requireCode(t, pinapi.CodeSyncing, "has not restored", getOutputs(firstRetainedHeight))
 }
+
+func TestReadThatTheNodeWillNeverAnswerIsNotRetryable(t *testing.T) {
+	node := startNode(t)
+	node.commitBlock()
+	node.commitBlock()
+	node.viewError.Store(errkind.NotRetainedf("too far"))
+	requireCode(t, codeRefused, "too far", getError(node.client.GetOutputs(t.Context(), []pinapi.Outpoint{{}}, pinapi.AtHeight(1))))
+}

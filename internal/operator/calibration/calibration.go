@@ -165,5 +165,7 @@ type unusedViews struct{ bitcoin.View }
 
 func (v unusedViews) WaitView(context.Context, chainhash.Hash) (bitcoin.View, error) { return v, nil }
 
-func (v unusedViews) GetView(chainhash.Hash) (bitcoin.View, error) { return v, nil }
-func (unusedViews) Release()                                       {}
+func (v unusedViews) GetHistoricalView(context.Context, chainhash.Hash) (bitcoin.View, error) {
+	return v, nil
+}
+func (unusedViews) Release() {}

@@ -14,6 +14,8 @@ var (
 	// ErrUnavailable marks an operation that needs data this node does not hold yet.
 	// The caller may retry, and must not cache the result.
 	ErrUnavailable = errors.New("not available yet")
+	// ErrNotRetained marks a read that this node cannot answer, now or later, because it is too far in the past.
+	ErrNotRetained = errors.New("not retained by this node")
 	// ErrCorrupt marks local data that failed a checksum or an invariant.
 	ErrCorrupt = errors.New("corrupt local data")
 	// ErrIrreplaceable accompanies ErrCorrupt if the node cannot recompute the data.
@@ -28,6 +30,11 @@ func Invalidf(format string, args ...any) error {
 // Unavailablef returns a formatted error that wraps ErrUnavailable.
 func Unavailablef(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrUnavailable, fmt.Errorf(format, args...))
+}
+
+// NotRetainedf returns a formatted error that wraps ErrNotRetained.
+func NotRetainedf(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrNotRetained, fmt.Errorf(format, args...))
 }
 
 // Corruptf returns a formatted error that wraps ErrCorrupt.

@@ -55,7 +55,7 @@ func TestOrphanedBranchWithoutHeadersServesViewsAgain(t *testing.T) {
 			history := History{h.Observer}
 			history.RestoreOrphanedView(orphan.Ref.Hash)
 			h.waitUntil("the orphaned pin has a view", func() bool {
-				view, err := history.GetView(orphan.Ref.Hash)
+				view, err := history.GetHistoricalView(t.Context(), orphan.Ref.Hash)
 				if err == nil {
 					view.Release()
 				}

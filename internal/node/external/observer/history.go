@@ -12,22 +12,13 @@ import (
 // History is an Observer for the reads of old local blocks.
 type History struct{ *Observer }
 
-// GetView also serves an orphaned pin that has left the index, from the bodies that PruneForkBodies keeps.
-func (h History) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
-	node, err := h.getPinHeader(pinHash)
-	if err != nil {
-		return nil, err
-	}
-	return h.extendView(h.index.GetHistoricalView(node, h.loadBlock))
-}
-
 // CountReplayCacheHits is outputindex.Index.CountReplayCacheHits.
 func (h History) CountReplayCacheHits() uint64 { return h.index.CountReplayCacheHits() }
 
 // RetainViews is outputindex.Index.RetainViews. The first call must precede Run.
 func (h History) RetainViews(pinHeight bitcoin.Height) { h.index.RetainViews(pinHeight) }
 
-// RestoreOrphanedView indexes the chain of an orphaned pin again if it is too long for GetView to rebuild,
+// RestoreOrphanedView indexes the chain of an orphaned pin again if it is too long for GetHistoricalView to rebuild,
 // as after a rebuild of the index. It does not block.
 func (h History) RestoreOrphanedView(pinHash chainhash.Hash) {
 	if pin := h.Headers().Get(pinHash); pin != nil && pin.Height()-h.FindIndexedAncestor(pin).Height() > outputindex.MaxUnflushedBlocks {

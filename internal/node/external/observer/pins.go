@@ -71,13 +71,27 @@ func (o *Observer) isBelowExecutedPin(hash chainhash.Hash) bool {
 }
 
 // GetView returns the view at pinHash, or errkind.ErrUnavailable if that block is not indexed or
-// too old. It does not block.
+// too old. It does not block, and its view has no script queries.
 func (o *Observer) GetView(pinHash chainhash.Hash) (bitcoin.View, error) {
 	node, err := o.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err
 	}
-	return o.extendView(o.index.GetView(node))
+	return o.index.GetView(node)
+}
+
+// GetHistoricalView is GetView for the read of a client, whose context is ctx. The view is a bitcoin.ScriptView. It also
+// serves an orphaned pin that has left the index, from the bodies that PruneForkBodies keeps.
+func (o *Observer) GetHistoricalView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {
+	node, err := o.getPinHeader(pinHash)
+	if err != nil {
+		return nil, err
+	}
+	outputs, err := o.index.GetHistoricalView(ctx, node, o.loadBlock)
+	if err != nil {
+		return nil, err
+	}
+	return o.scripts.ExtendView(ctx, outputs), nil
 }
 
 func (o *Observer) getExecutionView(ctx context.Context, pinHash chainhash.Hash) (bitcoin.View, error) {

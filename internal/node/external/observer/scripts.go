@@ -6,9 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
-	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 	"github.com/pinchain/pinchain/internal/node/external/scriptindex"
 )
 
@@ -19,7 +17,7 @@ func (o *Observer) openScriptIndex() (*scriptindex.Index, error) {
 	return scriptindex.Open(scriptindex.Config{
 		FileSystem: vfs.Default, Directory: filepath.Join(o.config.IndexDirectory, "scripts"),
 		SpentWindow: o.config.SpentWindow, Headers: o.Headers(), Outputs: o.index,
-		LoadBlock: o.loadBlock, RequestBlock: o.requestBody, Logger: o.config.Logger,
+		LoadBlock: o.loadBlock, RequestBlock: o.requestBody, ExpectsBlock: o.ExpectsPinnedBody, Logger: o.config.Logger,
 	})
 }
 
@@ -35,11 +33,4 @@ func (o *Observer) prepareScriptQueries(pin *headertree.Node) {
 	if isCaughtUp || pin.Height()+maxPreparedPinLag >= o.headers.getHeight() {
 		o.scripts.FollowPin(pin)
 	}
-}
-
-func (o *Observer) extendView(outputs outputindex.View, err error) (bitcoin.View, error) {
-	if err != nil {
-		return nil, err
-	}
-	return o.scripts.ExtendView(outputs), nil
 }

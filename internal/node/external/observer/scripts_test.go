@@ -38,7 +38,7 @@ func TestScriptQueriesAfterASnapshot(t *testing.T) {
 
 	spendingBlock := pin.Ancestor(pin.Ref.Height - 5)
 	spent := bitcoin.NewOutputID(spendingBlock.Transactions[1].TxIn[0].PreviousOutPoint)
-	reader, err := h.GetView(pin.Ref.Hash)
+	reader, err := h.GetHistoricalView(t.Context(), pin.Ref.Hash)
 	require.NoError(t, err)
 	defer reader.Release()
 	_, err = reader.(bitcoin.ScriptView).GetSpender(spent)

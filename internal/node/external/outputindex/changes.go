@@ -1,23 +1,28 @@
 package outputindex
 
 import (
+	"context"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 )
 
 // ListChanges returns the outputs that are unspent at node but not at its parent, and the reverse. The caller must not
-// modify them. It calls loadBlock if node has left memory, and returns errkind.ErrUnavailable if the parent is not connected.
-func (x *Index) ListChanges(node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (added, removed []*recordstore.Record, _ error) {
-	parent, err := x.openReader(node.Parent())
+// modify them. It calls loadBlock for the blocks that have left memory, and fails as GetHistoricalView does for the parent.
+func (x *Index) ListChanges(
+	ctx context.Context, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error),
+) (added, removed []*recordstore.Record, _ error) {
+	parent, err := x.openHistoricalReader(ctx, node.Parent(), loadBlock)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer parent.release()
-	changes, err := x.loadDelta(parent, node, loadBlock)
+	changes, err := x.loadDelta(ctx, parent, node, loadBlock)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,16 +54,19 @@ func (x *Index) ListChanges(node *headertree.Node, loadBlock func(chainhash.Hash
 }
 
 // loadDelta returns the delta of node from memory, or else computes it on parent.
-func (x *Index) loadDelta(parent *reader, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (*delta, error) {
+func (x *Index) loadDelta(ctx context.Context, parent *reader, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (*delta, error) {
 	if current := x.state.Load(); current != nil {
 		if chain := current.listDeltas(node); len(chain) > 0 {
 			return chain[0], nil
 		}
 	}
-	return x.computeDelta(parent, node, loadBlock)
+	return x.computeDelta(ctx, parent, node, loadBlock)
 }
 
-func (x *Index) computeDelta(parent *reader, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (*delta, error) {
+func (x *Index) computeDelta(ctx context.Context, parent *reader, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (*delta, error) {
+	if err := longwork.Declare(ctx); err != nil {
+		return nil, err
+	}
 	block, err := loadBlock(node.Hash())
 	if err != nil {
 		return nil, err

@@ -1,7 +1,7 @@
 package outputindex
 
 import (
-	"cmp"
+	"context"
 	"errors"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -26,37 +26,42 @@ func (x *Index) getOldestViewHeight(executedPin *headertree.Node) bitcoin.Height
 
 // GetHistoricalView is GetView, and also serves an orphaned pin whose deltas an eviction or a restart has
 // discarded. It rebuilds them from the results of loadBlock, for this view only.
-func (x *Index) GetHistoricalView(pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (View, error) {
-	connected, err := x.GetView(pin)
-	if !errors.Is(err, errkind.ErrUnavailable) {
-		return connected, err
-	}
-	ancestor := x.FindConnectedAncestor(pin)
-	if int(pin.Height()-ancestor.Height()) > x.limits.maxUnflushedBlocks {
-		return nil, err
-	}
-	source, err := x.openReader(ancestor)
+func (x *Index) GetHistoricalView(ctx context.Context, pin *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (View, error) {
+	source, err := x.openHistoricalReader(ctx, pin, loadBlock)
 	if err != nil {
 		return nil, err
 	}
-	if err := x.extendReader(source, headertree.ListPath(ancestor, pin), loadBlock); err != nil || !isWindowRetained(source.floorHeight, pin.Height(), x.config.SpentWindow) {
+	if !isWindowRetained(source.floorHeight, pin.Height(), x.config.SpentWindow) {
 		source.release()
-		return nil, cmp.Or(err, newExpiredError(pin))
+		return nil, newExpiredError(pin)
 	}
 	return x.newView(source, pin), nil
 }
 
-func (x *Index) extendReader(source *reader, path []*headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) error {
-	for _, node := range path {
-		rebuilt, isCached := x.orphanedDeltas.Get(node.Hash())
+// openHistoricalReader is openReader, and rebuilds up to limits.maxUnflushedBlocks deltas that are not connected.
+// It calls longwork.Declare before each.
+func (x *Index) openHistoricalReader(ctx context.Context, node *headertree.Node, loadBlock func(chainhash.Hash) (*rawblock.Block, error)) (*reader, error) {
+	source, err := x.openReader(node)
+	if !errors.Is(err, errkind.ErrUnavailable) {
+		return source, err
+	}
+	ancestor := x.FindConnectedAncestor(node)
+	if int(node.Height()-ancestor.Height()) > x.limits.maxUnflushedBlocks {
+		return nil, err
+	}
+	if source, err = x.openReader(ancestor); err != nil {
+		return nil, err
+	}
+	for _, block := range headertree.ListPath(ancestor, node) {
+		rebuilt, isCached := x.orphanedDeltas.Get(block.Hash())
 		if !isCached {
-			var err error
-			if rebuilt, err = x.computeDelta(source, node, loadBlock); err != nil {
-				return err
+			if rebuilt, err = x.computeDelta(ctx, source, block, loadBlock); err != nil {
+				source.release()
+				return nil, err
 			}
-			x.orphanedDeltas.Add(node.Hash(), rebuilt)
+			x.orphanedDeltas.Add(block.Hash(), rebuilt)
 		}
 		source.setDeltas(append([]*delta{rebuilt}, source.deltas...))
 	}
-	return nil
+	return source, nil
 }

@@ -1,6 +1,7 @@
 package outputindex
 
 import (
+	"context"
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -9,6 +10,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 )
 
 func TestRetainedAndOrphanedPinsKeepTheirAnswers(t *testing.T) {
@@ -26,13 +28,16 @@ func TestRetainedAndOrphanedPinsKeepTheirAnswers(t *testing.T) {
 	loadBlock := func(hash chainhash.Hash) (*rawblock.Block, error) {
 		return bitcointest.ParseBlock(h.chain.GetBlock(hash).MsgBlock), nil
 	}
+	ctx, cancel := context.WithCancel(t.Context())
+	_, err := h.index.GetHistoricalView(longwork.WithHook(ctx, cancel), h.getNode(orphan), nil)
+	require.ErrorIs(t, err, context.Canceled, "a rebuild is declared before it loads a block")
 	for _, pin := range []*bitcointest.Block{oldest, orphan, orphan, tip} {
-		view, err := h.index.GetHistoricalView(h.getNode(pin), loadBlock)
+		view, err := h.index.GetHistoricalView(t.Context(), h.getNode(pin), loadBlock)
 		require.NoError(t, err)
 		require.NoError(t, compareViews(h.chain.NewView(pin), view, listOutpoints(orphan, tip)))
 		view.Release()
 	}
-	_, err := h.index.GetHistoricalView(h.getNode(oldest).Parent(), loadBlock)
+	_, err = h.index.GetHistoricalView(t.Context(), h.getNode(oldest).Parent(), loadBlock)
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 }
 

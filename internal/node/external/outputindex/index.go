@@ -86,7 +86,7 @@ type Index struct {
 	minUndoHeight atomic.Uint32
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
-	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of GetHistoricalView.
+	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of openHistoricalReader.
 	retainedHeight atomic.Pointer[bitcoin.Height]
 	orphanedDeltas *lru.Cache[chainhash.Hash, *delta]
 

@@ -84,7 +84,7 @@ func (f *follower) moveHead(ctx context.Context, pin *headertree.Node) error {
 		if err := f.compactHead(ctx); err != nil {
 			return err
 		}
-		entries, err := f.listChanges(next)
+		entries, err := f.listChanges(ctx, next)
 		if err != nil {
 			return err
 		}

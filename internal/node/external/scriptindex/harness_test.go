@@ -40,33 +40,38 @@ type testingT interface {
 
 // harness runs an Index on a real output index, with limits so small that a few blocks cause every kind of merge.
 type harness struct {
-	t         testingT
-	chain     *bitcointest.Chain
-	config    Config
-	limits    limits
-	index     *Index
-	stopIndex func()
+	t            testingT
+	chain        *bitcointest.Chain
+	config       Config
+	outputConfig outputindex.Config
+	limits       limits
+	index        *Index
+	stopIndex    func()
 	// lacksBodies makes every body unavailable until a request for one.
 	lacksBodies atomic.Bool
 	buildCount  atomic.Int32
+	// prunedHeight is the height up to which no body is available or expected. loadCount counts the requests for bodies.
+	prunedHeight, loadCount atomic.Uint32
 }
 
 func newHarness(t testingT, outputDirectory string) *harness {
 	h := &harness{t: t, chain: bitcointest.NewChain(testSpentWindow), stopIndex: func() {}}
 	h.limits = limits{minBlockWeight: 1, fileWeight: 16, maxLayerCount: 6, sortedRunLength: 50, maxFollowedBlocks: 1000, maxReaderWeight: 1 << 20}
 	headers := headertree.New(h.chain.Params)
-	outputs, err := outputindex.Open(outputindex.Config{
+	h.outputConfig = outputindex.Config{
 		Directory: outputDirectory, SpentWindow: testSpentWindow, Params: h.chain.Params, Headers: headers, Logger: slog.New(slog.DiscardHandler),
-	})
+	}
+	outputs, err := outputindex.Open(h.outputConfig)
 	require.NoError(t, err)
 	h.config = Config{
 		FileSystem: vfs.NewCrashableMem(), Directory: "scripts", SpentWindow: testSpentWindow, Headers: headers, Outputs: outputs,
 		LoadBlock: h.loadBlock, RequestBlock: func(*headertree.Node) { h.lacksBodies.Store(false) },
-		Logger: slog.New(buildCounter{slog.DiscardHandler, &h.buildCount}),
+		ExpectsBlock: func(height bitcoin.Height) bool { return uint32(height) > h.prunedHeight.Load() },
+		Logger:       slog.New(buildCounter{slog.DiscardHandler, &h.buildCount}),
 	}
 	t.Cleanup(func() {
 		h.stopIndex()
-		require.NoError(t, outputs.Close())
+		require.NoError(t, h.config.Outputs.Close())
 	})
 	return h
 }
@@ -86,7 +91,8 @@ func (c buildCounter) Handle(_ context.Context, record slog.Record) error {
 }
 
 func (h *harness) loadBlock(hash chainhash.Hash) (*rawblock.Block, error) {
-	if h.lacksBodies.Load() {
+	h.loadCount.Add(1)
+	if h.lacksBodies.Load() || uint32(h.chain.GetBlock(hash).Ref.Height) <= h.prunedHeight.Load() {
 		return nil, errkind.ErrUnavailable
 	}
 	return bitcointest.ParseBlock(h.chain.GetBlock(hash).MsgBlock), nil

@@ -12,7 +12,9 @@
 // Invariants:
 //   - An answer is a function of the pin. It does not depend on the path to it, on merges or on restarts.
 //   - Every page on which an answer depends is verified by that read. Damage causes a rebuild.
-//   - A query that the index cannot answer yet waits, or fails with errkind.ErrUnavailable.
+//   - A query that the index cannot answer yet waits, or fails with errkind.ErrUnavailable. One that it will never answer
+//     fails with errkind.ErrNotRetained.
+//   - A query outside execution writes no file and waits for no other query. It calls longwork.Declare before it processes a block.
 package scriptindex
 
 import (
@@ -20,7 +22,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -48,6 +49,8 @@ type Config struct {
 	LoadBlock func(chainhash.Hash) (*rawblock.Block, error)
 	// RequestBlock starts the download of a body that execution needs. It does not block.
 	RequestBlock func(*headertree.Node)
+	// ExpectsBlock reports whether a missing body at a height is one that the node will download.
+	ExpectsBlock func(bitcoin.Height) bool
 	Logger       *slog.Logger
 }
 
@@ -60,9 +63,10 @@ type Index struct {
 	// head is the version that the follower extends, or nil. Only the follower stores it.
 	head     atomic.Pointer[version]
 	versions *lru.Cache[chainhash.Hash, *version]
-	// derivedVersions has the results of deriveVersion, which runs under deriveMutex. Both bound the memory that readers can use.
+	// derivedVersions has the results of deriveVersion.
 	derivedVersions *lru.Cache[chainhash.Hash, *version]
-	deriveMutex     sync.Mutex
+	// changeCounts has the number of entries of recently applied blocks, so that deriveVersion refuses a distant pin without work.
+	changeCounts *lru.Cache[chainhash.Hash, int]
 
 	// target is the argument of FollowPin.
 	target   watch.Value[*headertree.Node]
@@ -92,6 +96,7 @@ func openIndex(config Config, limits limits) (*Index, error) {
 		config: config, limits: limits, directory: directory, spenders: newSpenderStore(config, directory),
 		versions:        lru.NewCache[chainhash.Hash, *version](retainedVersionCount),
 		derivedVersions: lru.NewCache[chainhash.Hash, *version](derivedVersionCount),
+		changeCounts:    lru.NewCache[chainhash.Hash, int](2 * limits.maxReaderWeight / minReaderBlockWeight),
 		requests:        make(chan versionRequest), stopped: make(chan struct{}),
 	}
 	if stored != nil {
@@ -165,47 +170,6 @@ func (x *Index) waitForVersion(ctx context.Context, pin *headertree.Node, output
 	}
 }
 
-// deriveVersion returns the head plus one layer that leads to pin. It leaves the head unchanged, so that readers of old
-// pins cannot delay execution.
-func (x *Index) deriveVersion(pin *headertree.Node) (*version, error) {
-	if found, _ := x.derivedVersions.Get(pin.Hash()); found.isUsable() {
-		return found, nil
-	}
-	x.deriveMutex.Lock()
-	defer x.deriveMutex.Unlock()
-	if found, _ := x.derivedVersions.Get(pin.Hash()); found.isUsable() {
-		return found, nil
-	}
-	head := x.head.Load()
-	if !head.isUsable() {
-		return nil, errkind.Unavailablef("this node is building its script index")
-	}
-	errTooFar := errkind.Unavailablef("the script index is at external height %d, too far from the pin at height %d", head.getBlock().Height(), pin.Height())
-	steps, isNear := listSteps(head.getBlock(), pin, x.limits.maxReaderWeight/minReaderBlockWeight)
-	if !isNear {
-		return nil, errTooFar
-	}
-	var entries []entry
-	weight := 0
-	for _, next := range steps {
-		changes, err := x.listChanges(next)
-		if err != nil {
-			return nil, err
-		}
-		if weight += max(len(changes), minReaderBlockWeight); weight > x.limits.maxReaderWeight {
-			return nil, errTooFar
-		}
-		entries = append(entries, changes...)
-	}
-	added, err := x.buildMemoryLayer(pin, entries)
-	if err != nil {
-		return nil, err
-	}
-	derived := head.addLayer(added)
-	x.derivedVersions.Add(pin.Hash(), derived)
-	return derived, nil
-}
-
 // step applies the changes of block with sign, and leads to destination.
 type step struct {
 	block, destination *headertree.Node
@@ -227,8 +191,12 @@ func listSteps(source, destination *headertree.Node, maxCount int) (steps []step
 	return steps, true
 }
 
-func (x *Index) listChanges(next step) ([]entry, error) {
-	added, removed, err := x.config.Outputs.ListChanges(next.block, x.config.LoadBlock)
+func (x *Index) listChanges(ctx context.Context, next step) ([]entry, error) {
+	added, removed, err := x.config.Outputs.ListChanges(ctx, next.block, x.config.LoadBlock)
+	if err != nil {
+		return nil, err
+	}
+	x.changeCounts.Add(next.block.Hash(), len(added)+len(removed))
 	hasher, entries := x.directory.newHasher(), make([]entry, 0, len(added)+len(removed))
 	appendEntries := func(records []*recordstore.Record, sign int64) {
 		for _, record := range records {
@@ -237,11 +205,15 @@ func (x *Index) listChanges(next step) ([]entry, error) {
 	}
 	appendEntries(added, next.sign)
 	appendEntries(removed, -next.sign)
-	return entries, err
+	return entries, nil
+}
+
+func buildSortedTable(entries []entry) (*table, error) {
+	return buildMemoryTable(len(entries)*(typicalEntryBytes+5), func(writer *tableWriter) error { return writeSorted(writer, entries) })
 }
 
 func (x *Index) buildMemoryLayer(block *headertree.Node, entries []entry) (layer, error) {
-	built, err := buildMemoryTable(len(entries)*(typicalEntryBytes+5), func(writer *tableWriter) error { return writeSorted(writer, entries) })
+	built, err := buildSortedTable(entries)
 	return layer{table: built, block: block, weight: max(len(entries), x.limits.minBlockWeight)}, err
 }
 

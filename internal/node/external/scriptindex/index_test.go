@@ -42,7 +42,7 @@ func TestSamePinGivesSameAnswers(outer *testing.T) {
 				h.config.FileSystem = h.config.FileSystem.(*vfs.MemFS).CrashClone(crash)
 				h.startIndex()
 			case 2:
-				view := h.index.ExtendView(h.getOutputView(pin))
+				view := h.index.ExtendView(t.Context(), h.getOutputView(pin))
 				if _, err := view.GetBalance([32]byte{}, 0); !errors.Is(err, errkind.ErrUnavailable) {
 					h.requireAnswers(view)
 				}
@@ -105,15 +105,15 @@ func TestReaderOfEarlierPinLeavesTheHead(t *testing.T) {
 	h := startHarness(t)
 	tip := h.minePayments(h.chain.Genesis, 60)
 	h.requireExecutionAnswers(tip)
-	h.requireAnswers(h.index.ExtendView(h.getOutputView(tip.Ancestor(20))))
-	h.requireAnswers(h.index.ExtendView(h.getOutputView(h.minePayments(h.chain.MineBlock(tip.Ancestor(50)), 2))))
+	h.requireAnswers(h.index.ExtendView(t.Context(), h.getOutputView(tip.Ancestor(20))))
+	h.requireAnswers(h.index.ExtendView(t.Context(), h.getOutputView(h.minePayments(h.chain.MineBlock(tip.Ancestor(50)), 2))))
 	require.Equal(t, tip.Ref, h.index.head.Load().getBlock().Ref())
 	require.Equal(t, []chainhash.Hash{tip.Ref.Hash}, h.index.versions.Keys())
 
 	h.limits.maxReaderWeight = 10 * minReaderBlockWeight
 	h.startIndex()
-	_, err := h.index.ExtendView(h.getOutputView(tip.Ancestor(20))).GetBalance([32]byte{}, 0)
-	require.ErrorIs(t, err, errkind.ErrUnavailable)
+	_, err := h.index.ExtendView(t.Context(), h.getOutputView(tip.Ancestor(20))).GetBalance([32]byte{}, 0)
+	require.ErrorIs(t, err, errkind.ErrNotRetained)
 }
 
 // This is the state after a snapshot, or after an upgrade from a release without the index.
@@ -121,7 +121,7 @@ func TestUnfinishedIndexIsNeverAnAnswer(t *testing.T) {
 	h := startHarness(t)
 	tip := h.minePayments(h.chain.Genesis, 100)
 	h.lacksBodies.Store(true)
-	reader, spent := h.index.ExtendView(h.getOutputView(tip)), bitcoin.NewOutputID(tip.Transactions[1].TxIn[0].PreviousOutPoint)
+	reader, spent := h.index.ExtendView(t.Context(), h.getOutputView(tip)), bitcoin.NewOutputID(tip.Transactions[1].TxIn[0].PreviousOutPoint)
 	_, balanceErr := reader.GetBalance([32]byte{}, 0)
 	_, listErr := reader.ListOutputs([32]byte{}, bitcoin.OutputCursor{}, 1)
 	_, spenderErr := reader.GetSpender(spent)

@@ -14,11 +14,13 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/longwork"
 	"github.com/pinchain/pinchain/internal/platform/watch"
 )
 
@@ -28,6 +30,8 @@ const (
 	spenderMargin = 64
 	// maxOpenSpenderTables stays well below the 65,530 mappings that Linux allows a process.
 	maxOpenSpenderTables = 8192
+	// memorySpenderTableCount is the number of tables without a file that are kept for readers, in 0.4 MB for a full block.
+	memorySpenderTableCount = 64
 )
 
 // spenderStore has a table for each block of the spent window that has inputs. The value of an entry is the index of an
@@ -40,6 +44,8 @@ type spenderStore struct {
 	config    Config
 	directory *directory
 	tables    *tableCache
+	// memoryTables has the tables that readSpender has built.
+	memoryTables *lru.Cache[chainhash.Hash, *table]
 	// followedHeight is that of the last pin for whose spent window followPins has written the tables.
 	followedHeight atomic.Uint32
 	// writeMutex allows one write at a time.
@@ -47,7 +53,10 @@ type spenderStore struct {
 }
 
 func newSpenderStore(config Config, directory *directory) *spenderStore {
-	return &spenderStore{config: config, directory: directory, tables: newTableCache(min(int(config.SpentWindow)+spenderMargin, maxOpenSpenderTables))}
+	return &spenderStore{
+		config: config, directory: directory, tables: newTableCache(min(int(config.SpentWindow)+spenderMargin, maxOpenSpenderTables)),
+		memoryTables: lru.NewCache[chainhash.Hash, *table](memorySpenderTableCount),
+	}
 }
 
 func formatSpenderName(block *headertree.Node) string {
@@ -141,7 +150,7 @@ func (s *spenderStore) writeTable(block *headertree.Node) error {
 // findSpender returns the txid and input index of the spender of id, which block spent. It returns errkind.ErrUnavailable
 // if it needs the body of block, and that is missing.
 func (s *spenderStore) findSpender(block *headertree.Node, id bitcoin.OutputID) (bitcoin.Spender, error) {
-	spender, err := s.searchTable(block, id)
+	spender, err := s.searchFile(block, id)
 	if !errors.Is(err, errDamaged) {
 		return spender, err
 	}
@@ -149,19 +158,46 @@ func (s *spenderStore) findSpender(block *headertree.Node, id bitcoin.OutputID) 
 		return spender, err
 	}
 	s.tables.removeTable(block.Hash())
-	return s.searchTable(block, id)
+	return s.searchFile(block, id)
 }
 
-func (s *spenderStore) searchTable(block *headertree.Node, id bitcoin.OutputID) (_ bitcoin.Spender, err error) {
+// readSpender is findSpender for a client, who pays no fee and may name any block. It builds a missing table in memory.
+func (s *spenderStore) readSpender(ctx context.Context, block *headertree.Node, id bitcoin.OutputID) (bitcoin.Spender, error) {
+	if built, isCached := s.memoryTables.Get(block.Hash()); isCached {
+		return s.searchTable(built, block, id)
+	}
+	if spender, err := s.searchFile(block, id); !errors.Is(err, errDamaged) {
+		return spender, err
+	}
+	if err := longwork.Declare(ctx); err != nil {
+		return bitcoin.Spender{}, err
+	}
+	body, err := s.config.LoadBlock(block.Hash())
+	if err != nil {
+		return bitcoin.Spender{}, err
+	}
+	built, err := buildSortedTable(s.listEntries(body))
+	if err != nil {
+		return bitcoin.Spender{}, err
+	}
+	s.memoryTables.Add(block.Hash(), built)
+	return s.searchTable(built, block, id)
+}
+
+func (s *spenderStore) searchFile(block *headertree.Node, id bitcoin.OutputID) (bitcoin.Spender, error) {
 	source, err := s.tables.acquireTable(block.Hash(), func() (*table, error) { return s.directory.openTable(formatSpenderName(block)) })
 	if err != nil {
 		return bitcoin.Spender{}, err
 	}
 	defer source.releaseReference()
+	return s.searchTable(source.table, block, id)
+}
+
+func (s *spenderStore) searchTable(source *table, block *headertree.Node, id bitcoin.OutputID) (_ bitcoin.Spender, err error) {
 	defer guardReads(debug.SetPanicOnFault(true), source, &err)
 	start := newHeightKey(s.directory.newHasher().computeTag((*[32]byte)(&id)), 0)
 	var position iterator
-	if err := position.openTable(source.table, &start); err != nil {
+	if err := position.openTable(source, &start); err != nil {
 		return bitcoin.Spender{}, err
 	}
 	if position.isAtEnd || position.entry.key.getTag() != start.getTag() {

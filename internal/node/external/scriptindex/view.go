@@ -26,20 +26,22 @@ type view struct {
 	outputindex.View
 	index *Index
 	pin   *headertree.Node
-	// waitCtx ends the waits of an execution view. It is nil in a view that never waits.
-	waitCtx context.Context
-	version atomic.Pointer[version]
+	// ctx ends the work and the waits of the queries.
+	ctx context.Context
+	// isForExecution makes a query wait for the index, and repair its files.
+	isForExecution bool
+	version        atomic.Pointer[version]
 }
 
 // ExtendView returns outputs with the script queries, which fail with errkind.ErrUnavailable while the index is not
-// ready for them. Releasing the result releases outputs.
-func (x *Index) ExtendView(outputs outputindex.View) bitcoin.ScriptView {
-	return &view{View: outputs, index: x, pin: x.config.Headers.Get(outputs.Pin().Hash)}
+// ready for them, and stop when ctx ends. Releasing the result releases outputs.
+func (x *Index) ExtendView(ctx context.Context, outputs outputindex.View) bitcoin.ScriptView {
+	return &view{View: outputs, index: x, pin: x.config.Headers.Get(outputs.Pin().Hash), ctx: ctx}
 }
 
 // ExtendExecutionView is like ExtendView, but a query waits until the index is ready or ctx ends.
 func (x *Index) ExtendExecutionView(ctx context.Context, outputs outputindex.View) bitcoin.ScriptView {
-	return &view{View: outputs, index: x, pin: x.config.Headers.Get(outputs.Pin().Hash), waitCtx: ctx}
+	return &view{View: outputs, index: x, pin: x.config.Headers.Get(outputs.Pin().Hash), ctx: ctx, isForExecution: true}
 }
 
 func (v *view) getVersion() (found *version, err error) {
@@ -48,10 +50,10 @@ func (v *view) getVersion() (found *version, err error) {
 	}
 	switch found = v.index.findVersion(v.pin); {
 	case found != nil:
-	case v.waitCtx != nil:
-		found, err = v.index.waitForVersion(v.waitCtx, v.pin, v.View)
+	case v.isForExecution:
+		found, err = v.index.waitForVersion(v.ctx, v.pin, v.View)
 	default:
-		found, err = v.index.deriveVersion(v.pin)
+		found, err = v.index.deriveVersion(v.ctx, v.pin)
 	}
 	v.version.Store(found)
 	return found, err
@@ -122,18 +124,27 @@ func (v *view) GetSpender(id bitcoin.OutputID) (bitcoin.Spender, error) {
 		return bitcoin.Spender{Status: outputs[0].Status}, err
 	}
 	block := v.pin.Ancestor(outputs[0].SpentHeight)
+	spender, err := v.findSpender(block, id)
+	if err != nil {
+		return bitcoin.Spender{}, err
+	}
+	spender.Status, spender.Height = bitcoin.StatusRecentlySpent, block.Height()
+	spender.Confirmations = v.Pin().CountConfirmations(block.Height())
+	return spender, nil
+}
+
+func (v *view) findSpender(block *headertree.Node, id bitcoin.OutputID) (bitcoin.Spender, error) {
+	if !v.isForExecution {
+		spender, err := v.index.spenders.readSpender(v.ctx, block, id)
+		return spender, v.index.classifyMissingBlock(block, err)
+	}
 	for {
 		spender, err := v.index.spenders.findSpender(block, id)
 		if !errors.Is(err, errkind.ErrUnavailable) {
-			spender.Status, spender.Height = bitcoin.StatusRecentlySpent, block.Height()
-			spender.Confirmations = v.Pin().CountConfirmations(block.Height())
 			return spender, err
 		}
-		if v.waitCtx == nil {
-			return bitcoin.Spender{}, err
-		}
-		if v.index.config.RequestBlock(block); !concurrency.Sleep(v.waitCtx, bodyPollInterval) {
-			return bitcoin.Spender{}, v.waitCtx.Err()
+		if v.index.config.RequestBlock(block); !concurrency.Sleep(v.ctx, bodyPollInterval) {
+			return bitcoin.Spender{}, v.ctx.Err()
 		}
 	}
 }

@@ -150,6 +150,17 @@ func (l *Lease) setAmount(amount int64) {
 	l.quota.total.amount += increase
 }
 
+// Transfer makes client the holder of l, and stops its idle time.
+func (l *Lease) Transfer(client *Client) {
+	q := l.quota
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	amount := l.amount
+	l.setAmount(0)
+	l.client, l.address, l.connection = client, getAccount[holder](client.address, q), getAccount[holder](client.connection, q)
+	l.setAmount(amount)
+}
+
 // SetIdle restarts or stops the idle time of l. An empty lease is never idle.
 func (l *Lease) SetIdle(isIdle bool) {
 	l.quota.mutex.Lock()

@@ -59,7 +59,8 @@ func TestMessageWithoutCPUTimeIsNotDecoded(t *testing.T) {
 
 func TestSubscriptionWithoutCPUTimeReadsNothing(t *testing.T) {
 	runWithoutCPUTime(t, func(t *testing.T, server *testServer) {
-		peer := &connection{client: server.clients.NewClient(netip.Addr{})}
+		peer := new(connection)
+		peer.client.Store(server.clients.NewClient(netip.Addr{}))
 		subscription := Subscription{socket: &webSocket{server: server.Server, peer: peer}}
 		require.Zero(t, subscription.Publish(t.Context(), func(context.Context) []json.RawMessage {
 			t.Error("Publish called readResults without CPU time")

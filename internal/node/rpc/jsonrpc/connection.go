@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -31,10 +32,11 @@ func (l budgetListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		address, _ := socket.RemoteAddr().(*net.TCPAddr)
-		accepted := &connection{Conn: socket, client: l.server.clients.NewClient(address.AddrPort().Addr()), throttle: l.server.throttle, writeBufferMemory: l.server.writeBufferMemory}
+		address := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
+		accepted := &connection{Conn: socket, remoteAddress: address, clientAddress: address, throttle: l.server.throttle, writeBufferMemory: l.server.writeBufferMemory}
+		accepted.client.Store(l.server.clients.NewClient(address))
 		accepted.ctx, accepted.cancel = context.WithCancel(context.Background())
-		accepted.lease = l.server.connectionMemory.NewLease(accepted.client, accepted.abortTransfers)
+		accepted.lease = l.server.connectionMemory.NewLease(accepted.client.Load(), accepted.abortTransfers)
 		if accepted.addRequestBytes(0) {
 			accepted.lease.SetIdle(true)
 			limitUnsentBytes(socket)
@@ -57,9 +59,11 @@ func limitUnsentBytes(socket *net.TCPConn) {
 // connection is a TCP connection with a lease, whose idle time restarts at each write. It is not idle while it has a call or a subscription.
 type connection struct {
 	net.Conn
-	client   *fairshare.Client
-	lease    *fairshare.Lease
-	throttle *fairshare.Throttle
+	// clientAddress is that of client. It differs from remoteAddress only behind a trusted proxy.
+	remoteAddress, clientAddress netip.Addr
+	client                       atomic.Pointer[fairshare.Client]
+	lease                        *fairshare.Lease
+	throttle                     *fairshare.Throttle
 	// ctx ends at Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -95,7 +99,7 @@ func (c *connection) observeState(state http.ConnState) {
 
 // chargeTransfer waits for the client's share of the CPU time. After a failure c is closed.
 func (c *connection) chargeTransfer(byteCount int, byteCost time.Duration) bool {
-	err := c.throttle.ChargeTime(c.ctx, c.client, transferCost+time.Duration(byteCount)*byteCost)
+	err := c.throttle.ChargeTime(c.ctx, c.client.Load(), transferCost+time.Duration(byteCount)*byteCost)
 	if err != nil {
 		c.abortTransfers()
 	}

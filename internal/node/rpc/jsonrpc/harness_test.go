@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -81,8 +82,9 @@ func newTestServer(t testing.TB) *testServer {
 }
 
 // startServer returns a server with a small budget. The test fails unless all of it is released at the end.
-func startServer(t *testing.T, idleTimeout time.Duration) *testServer {
+func startServer(t *testing.T, idleTimeout time.Duration, proxies ...netip.Prefix) *testServer {
 	s := newTestServer(t)
+	s.SetTrustedProxies(proxies)
 	for _, part := range []**fairshare.Quota{&s.connectionMemory, &s.waitingMemory, &s.messageMemory} {
 		*part = fairshare.NewQuota(testBudgetBytes, idleTimeout)
 	}

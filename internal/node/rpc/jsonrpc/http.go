@@ -33,7 +33,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	peer := getConnection(request)
-	m := s.newMessage(request.Context(), peer.client, peer.abortTransfers)
+	m := s.newMessage(request.Context(), peer.client.Load(), peer.abortTransfers)
 	defer m.releaseResources()
 	switch reply, err := m.answerBody(request.Body, peer); {
 	case errors.Is(err, errRequestTooLarge):

@@ -74,7 +74,7 @@ func decodeValidJSON(encoding []byte, target any) error {
 }
 
 func (s *Server) invokeMethod(ctx context.Context, m *method, arguments []reflect.Value) (_ json.RawMessage, err error) {
-	defer s.recoverPanic(m, &err)
+	defer s.recoverPanic(m.name, &err)
 	if m.hasContext {
 		ctx = fairshare.WithClass(ctx, m.name)
 		arguments[0] = reflect.ValueOf(&ctx).Elem()
@@ -90,10 +90,10 @@ func (s *Server) invokeMethod(ctx context.Context, m *method, arguments []reflec
 }
 
 // recoverPanic keeps a bug that a request can reach from stopping the node.
-func (s *Server) recoverPanic(m *method, err *error) {
+func (s *Server) recoverPanic(methodName string, err *error) {
 	if cause := recover(); cause != nil {
 		s.panicLog.Do(func() {
-			s.logger.Error("RPC method panicked", "method", m.name, "cause", cause, "stack", string(debug.Stack()))
+			s.logger.Error("RPC method panicked", "method", methodName, "cause", cause, "stack", string(debug.Stack()))
 		})
 		*err = newError(pinapi.CodeInternal, "method handler crashed")
 	}

@@ -110,7 +110,7 @@ func (s *Server) decodeCall(text []byte) (decoded call) {
 		return call{id: id, err: newError(CodeMethodNotFound, "the method %.100s does not exist/is not available", envelope.Method)}
 	}
 	decoded = call{id: id, method: registered.(*method)}
-	defer s.recoverPanic(decoded.method, &decoded.err)
+	defer s.recoverPanic(decoded.method.name, &decoded.err)
 	decoded.arguments, decoded.err = decoded.method.decodeArguments(envelope.Parameters)
 	return decoded
 }

@@ -34,6 +34,7 @@ type Server struct {
 	// methods maps each name to its *method.
 	methods sync.Map
 
+	trustedProxies                                 TrustedProxies
 	clients                                        *fairshare.Registry
 	connectionMemory, waitingMemory, messageMemory *fairshare.Quota
 	writeBufferMemory                              *semaphore.Weighted
@@ -69,7 +70,7 @@ func (s *Server) Serve(ctx context.Context, listener *net.TCPListener, handler h
 	connectionsCtx, closeConnections := context.WithCancel(context.WithoutCancel(ctx))
 	defer closeConnections()
 	httpServer := &http.Server{
-		Handler:        handler,
+		Handler:        s.identifyClients(handler),
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,

@@ -37,7 +37,7 @@ func NewSubscription(ctx context.Context) (*Subscription, error) {
 }
 
 // Start calls run in a goroutine, after the reply of the method whose context is ctx. The context of run
-// ends when the client unsubscribes or disconnects.
+// ends when the client unsubscribes or disconnects. A panic of run closes the connection.
 func (s *Subscription) Start(ctx context.Context, run func(context.Context)) {
 	runCtx, cancel := context.WithCancel(s.socket.ctx)
 	s.socket.subscriptions.Store(s.ID, cancel)
@@ -47,23 +47,35 @@ func (s *Subscription) Start(ctx context.Context, run func(context.Context)) {
 		defer s.socket.peer.lease.EndUse()
 		defer cancel()
 		defer s.socket.subscriptions.Delete(s.ID)
-		run(runCtx)
+		if err := s.runGuarded(runCtx, run); err != nil {
+			s.CloseWithError(err)
+		}
 	})
+}
+
+func (s *Subscription) runGuarded(ctx context.Context, run func(context.Context)) (err error) {
+	defer s.socket.server.recoverPanic("eth_subscription", &err)
+	run(ctx)
+	return nil
 }
 
 // Publish sends a notification for each result of readResults, whose context is like that of a method. It
 // returns their number once they are written or the connection is closed. Without CPU time it does not call readResults.
 func (s *Subscription) Publish(ctx context.Context, readResults func(context.Context) []json.RawMessage) int {
-	if s.socket.server.throttle.ChargeTime(ctx, s.socket.peer.client, callCost) != nil {
+	if s.socket.server.throttle.ChargeTime(ctx, s.socket.peer.client.Load(), callCost) != nil {
 		return 0
 	}
 	m := s.socket.newMessage(ctx)
 	reply := queuedReply{owner: m, written: make(chan struct{})}
+	defer func() {
+		if len(reply.texts) == 0 { // This includes a panic of readResults.
+			m.releaseResources()
+		}
+	}()
 	for _, result := range readResults(m.ctx) {
 		reply.texts = append(reply.texts, net.Buffers{s.prefix, result, notificationSuffix})
 	}
 	if len(reply.texts) == 0 {
-		m.releaseResources()
 		return 0
 	}
 	s.socket.queueReply(reply)

@@ -93,7 +93,7 @@ func (w *webSocket) sendPings() {
 }
 
 func (w *webSocket) newMessage(ctx context.Context) *message {
-	m := w.server.newMessage(ctx, w.peer.client, w.abortTransfers)
+	m := w.server.newMessage(ctx, w.peer.client.Load(), w.abortTransfers)
 	m.socket = w
 	w.messageCount.Add(1)
 	return m
