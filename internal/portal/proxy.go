@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +38,8 @@ const (
 	attemptTimeout = 10 * time.Second
 	// nodeOffsetHeader makes a request start that many nodes after the current one. With it the page asks every node for a
 	// receipt, which one dishonest node could withhold.
-	nodeOffsetHeader = "Pinchain-Node-Offset"
+	nodeOffsetHeader   = "Pinchain-Node-Offset"
+	forwardedForHeader = "X-Forwarded-For"
 )
 
 // rpcProxy forwards JSON-RPC to one node for as long as that answers, and then to the next. Repeating a send is safe,
@@ -81,7 +84,7 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	// It continues after the client has left, because otherwise clients with short timeouts would keep the portal at a silent node.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), requestTimeout)
 	defer cancel()
-	reply, err := p.forwardRequest(ctx, body, int(offset)%len(p.urls))
+	reply, err := p.forwardRequest(ctx, nodeRequest{body, listForwarders(request)}, int(offset)%len(p.urls))
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
@@ -90,6 +93,20 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	if _, err := io.Copy(writer, reply); err != nil {
 		panic(http.ErrAbortHandler) // The client must not take a part of the reply for all of it.
 	}
+}
+
+// nodeRequest is what the portal sends to each node that it asks.
+type nodeRequest struct {
+	body []byte
+	// forwardedFor lets a node that trusts the portal give each user its own share.
+	forwardedFor string
+}
+
+// listForwarders returns the X-Forwarded-For of request, extended by its sender. A node reads it from the right, and stops
+// at the first address that it does not trust, so it never uses an entry that the user has forged.
+func listForwarders(request *http.Request) string {
+	host, _, _ := net.SplitHostPort(request.RemoteAddr)
+	return strings.Join(slices.Concat(request.Header.Values(forwardedForHeader), []string{host}), ", ")
 }
 
 // attempt is the result of a request at one node.
@@ -103,11 +120,11 @@ type attempt struct {
 
 // forwardRequest asks the next node when the previous one has failed or is silent for hedgeDelay, and returns the first answer.
 // It returns a node's error reply only if no node answers. No error contains a URL, which may hold a credential.
-func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset int) (io.Reader, error) {
+func (p *rpcProxy) forwardRequest(ctx context.Context, request nodeRequest, nodeOffset int) (io.Reader, error) {
 	currentIndex := int(p.currentIndex.Load())
 	keepsCurrent := nodeOffset != 0
-	if bytes.Contains(body, []byte(`"eth_getFilterChanges"`)) {
-		if ended := p.askNode(ctx, currentIndex, body); ended.reply != nil {
+	if bytes.Contains(request.body, []byte(`"eth_getFilterChanges"`)) {
+		if ended := p.askNode(ctx, currentIndex, request); ended.reply != nil {
 			return ended.reply, nil
 		}
 		p.currentIndex.CompareAndSwap(int64(currentIndex), int64((currentIndex+1)%len(p.urls)))
@@ -119,7 +136,7 @@ func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset i
 		var hedge <-chan time.Time
 		if startedCount < len(p.urls) {
 			nodeIndex := (currentIndex + nodeOffset + startedCount) % len(p.urls)
-			go func() { attempts <- p.askNode(ctx, nodeIndex, body) }()
+			go func() { attempts <- p.askNode(ctx, nodeIndex, request) }()
 			startedCount++
 			hedge = time.After(hedgeDelay)
 		}
@@ -147,14 +164,15 @@ func (p *rpcProxy) forwardRequest(ctx context.Context, body []byte, nodeOffset i
 	return nil, errors.New("no node of the portal answers")
 }
 
-func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, body []byte) attempt {
+func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, forwarded nodeRequest) attempt {
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(attemptTimeout, cancel).Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.urls[nodeIndex], bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.urls[nodeIndex], bytes.NewReader(forwarded.body))
 	if err != nil {
 		return attempt{}
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(forwardedForHeader, forwarded.forwardedFor)
 	response, err := p.client.Do(request)
 	if err != nil {
 		return attempt{}

@@ -110,6 +110,19 @@ func TestProxyDoesNotRepeatAPollOfAFilter(t *testing.T) {
 	requirePostReply(t, handler, "/rpc", poll, http.StatusOK, resultReply)
 }
 
+func TestProxyAppendsItsUsersAddress(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, request.Header.Get(forwardedForHeader))
+	}))
+	t.Cleanup(node.Close)
+	proxy, err := newRPCProxy([]string{node.URL})
+	require.NoError(t, err)
+	request, recorder := httptest.NewRequest(http.MethodPost, "/rpc", strings.NewReader("{}")), httptest.NewRecorder()
+	request.RemoteAddr, request.Header[forwardedForHeader] = "[2001:db8::1]:4711", []string{"192.0.2.1", "192.0.2.2"}
+	proxy.ServeHTTP(recorder, request)
+	require.Equal(t, "192.0.2.1, 192.0.2.2, 2001:db8::1", recorder.Body.String())
+}
+
 func TestNodeOffsetSelectsTheNodeOfOneRequest(t *testing.T) {
 	postRequest := newScriptedProxy(t, resultReply, resultReply)
 	require.Equal(t, "1", postRequest(t.Context(), "3")[1])
