@@ -42,12 +42,14 @@ type publicRequest struct {
 	// Ends are for a receiver in an earlier epoch, whose validators may all be gone.
 	Ends      []*protocol.EpochEnd
 	Challenge *challenge `rlp:"nil"`
+	// OpenChallenge asks a validator to sign that its epoch is open. It excludes Challenge.
+	OpenChallenge *challenge `rlp:"optional"`
 }
 
 type publicReply struct {
 	Status NodeStatus
 	Ends   []*protocol.EpochEnd
-	// Signature answers publicRequest.Challenge.
+	// Signature answers publicRequest.Challenge or OpenChallenge.
 	Signature []byte
 }
 
@@ -103,6 +105,9 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 	if request.Challenge != nil {
 		reply.Status.History, reply.Status.RetainedBlocks = s.config.ReportHistory(), s.config.RetainedBlocks
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
+		s.noteProbe()
+	} else if request.OpenChallenge != nil {
+		reply.Signature = s.signOpenClaim(*request.OpenChallenge)
 	}
 	return protocol.MustEncodeRLP(&reply), nil
 }

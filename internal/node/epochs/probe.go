@@ -3,7 +3,6 @@ package epochs
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"sync"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -78,13 +77,12 @@ func (s *Service) probeAll(ctx context.Context, validators []protocol.NamedValid
 }
 
 func (s *Service) probeValidator(ctx context.Context, validator protocol.NamedValidator) ValidatorStatus {
-	request := challenge{IdentityKey: validator.IdentityKey}
-	rand.Read(request.Nonce[:])
-	reply, err := s.requestPublic(ctx, validator.Address, publicRequest{Challenge: &request})
+	request := newChallenge(validator.IdentityKey)
+	reply, err := s.requestPublic(ctx, validator.Address, publicRequest{Challenge: request})
 	if err != nil {
 		return ValidatorStatus{Err: err}
 	}
-	if !ed25519.Verify(request.IdentityKey, s.encodeSignedStatus(request, reply.Status), reply.Signature) {
+	if !ed25519.Verify(request.IdentityKey, s.encodeSignedStatus(*request, reply.Status), reply.Signature) {
 		return ValidatorStatus{Err: errkind.Invalidf("the node at %s lacks the key of %s", validator.Address, validator.Name)}
 	}
 	return ValidatorStatus{NodeStatus: reply.Status}

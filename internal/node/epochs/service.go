@@ -81,6 +81,8 @@ type Service struct {
 	isLaterEpochClaimed atomic.Bool
 	// notices has an element for each validator's first claim that the epoch has ended.
 	notices chan struct{}
+	// probes has an element after a request for this node's signed status.
+	probes chan struct{}
 	// failure carries the first error in storing an end.
 	failure chan error
 }
@@ -89,6 +91,7 @@ type Service struct {
 func New(config Config, previous *Service) *Service {
 	validatorCount := config.Network.ValidatorSet.Size()
 	s := &Service{memory: new(memory), changePool: newChangePool(config), config: config, notices: make(chan struct{}, validatorCount), failure: make(chan error, 1)}
+	s.probes = make(chan struct{}, 1)
 	s.longReplies = rate.NewLimiter(longRepliesPerSecond, longRepliesPerSecond)
 	s.offeredEnds = rate.NewLimiter(offeredEndsPerSecond, offeredEndsPerSecond)
 	if previous != nil {
@@ -112,7 +115,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.offerEnds, s.confirmEpochIsOpen} {
+	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.offerEnds, s.confirmEpochIsOpen, s.confirmOpenEpochAfterProbe} {
 		loops.Go(func() { run(ctx) })
 	}
 	if _, changed := s.config.Network.Epochs.Latest().Watch(); s.findEnd() == nil {

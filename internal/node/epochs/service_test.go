@@ -166,6 +166,22 @@ func TestAnnouncedValidatorFollowsAndLearnsTheEnd(t *testing.T) {
 	waitUntil(t, func() bool { return getLatestEpoch(services[3]) == 1 })
 }
 
+func TestProbedJoinerSkipsRecoveryWithoutAConnectionToAQuorum(t *testing.T) {
+	t.Parallel()
+	fixture, keys, addresses := protocoltest.NewFixture(t, 4), protocoltest.DeriveKeys(0, 5), reserveAddresses(t, 5)
+	services, joiner := startValidators(t, fixture, addresses, func(*Service) {}), newService(t, fixture.Network, nil, keys[4], 4, addresses)
+	startService(t, joiner)
+	validator := protocol.NamedValidator{Address: addresses[4], Validator: keys[4].Validator()}
+	waitUntil(t, func() bool { return services[0].probeValidator(t.Context(), validator).CanSkipRecovery })
+	require.Empty(t, joiner.config.Mesh.ListConnectedPeers(), "no validator has admitted it")
+
+	require.True(t, joiner.requestOpenClaim(t.Context(), 1))
+	services[1].config.Finalized.Store(fixture.EndEpoch(t, 5, keys).Network.GetParentPayload())
+	require.False(t, joiner.requestOpenClaim(t.Context(), 1), "it has finalized the last payload")
+	require.Nil(t, services[0].signOpenClaim(*newChallenge(fixture.Network.Validators[2].IdentityKey)), "the key of another validator")
+	require.Nil(t, joiner.signOpenClaim(*newChallenge(validator.IdentityKey)), "a follower")
+}
+
 func TestRecoveryIsNotSkippedIfTheNextEpochMayHaveStarted(t *testing.T) {
 	t.Parallel()
 	fixture := protocoltest.NewFixture(t, 4)
@@ -248,6 +264,7 @@ func FuzzMessages(f *testing.F) {
 	fixture, addresses := protocoltest.NewFixture(f, 1), reserveAddresses(f, 1)
 	next := fixture.EndEpoch(f, 5, fixture.Keys).Network
 	f.Add(protocol.MustEncodeRLP(&publicRequest{Epoch: 1<<32 - 1, Ends: []*protocol.EpochEnd{next.PreviousEnd}, Challenge: &challenge{}}))
+	f.Add(protocol.MustEncodeRLP(&publicRequest{OpenChallenge: newChallenge(fixture.Network.Validators[0].IdentityKey)}))
 	f.Add(protocol.MustEncodeRLP(&endReply{End: next.PreviousEnd}))
 	f.Add(protocol.MustEncodeRLP(next.GetParentPayload().Change))
 	f.Fuzz(func(t *testing.T, message []byte) {

@@ -199,6 +199,19 @@ func TestValidatorWithoutItsHistoryIsNotReady(t *testing.T) {
 	}
 }
 
+func TestChangeIsRefusedIfTooFewValidatorsCanVoteAtOnce(t *testing.T) {
+	t.Parallel()
+	fake, operators := connectOperators(t)
+	change, state := proposeKeyReplacement(t, operators[0], 9), readyState
+	state.CanSkipRecovery = false
+	fake.lastState.Store(state)
+	require.ErrorIs(t, operators[0].SubmitChange(t.Context(), change, collectSignatures(t, operators, change), Waiver{}), ErrNoQuorum)
+	require.Zero(t, fake.submitCount.Load())
+	readiness, err := operators[0].requestStates(t.Context(), change)
+	require.NoError(t, err)
+	require.Regexp(t, `Ready +2 of 4.*\n.*v2: may be unable to vote.*pinchain network check`, readiness.DescribeValidators())
+}
+
 func TestChangeWaitsForAQuorumThatCanEndTheEpoch(t *testing.T) {
 	fake, operators := connectOperators(t)
 	change, err := operators[0].ProposeChange(Edits{Removed: []string{"v2", "v3"}})

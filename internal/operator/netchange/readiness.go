@@ -33,8 +33,7 @@ type Readiness struct {
 // state. It signs only the request, which authorizes no change.
 func (o *Operator) ProbeValidators(ctx context.Context, change *protocol.NetworkChange, waiver Waiver) (Readiness, error) {
 	readiness, err := o.probeBothSets(ctx, change, waiver)
-	// A node counts the branch of a new reorg as missing until its next poll.
-	for deadline := time.Now().Add(maxPreparationTime); err == nil && readiness.isQuorumFetchingHistory() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxPreparationTime); err == nil && readiness.isPreparing() && time.Now().Before(deadline); {
 		concurrency.Sleep(ctx, pollInterval)
 		readiness, err = o.probeBothSets(ctx, change, waiver)
 	}
@@ -130,12 +129,16 @@ func (r Readiness) describeProblem(index int) string {
 		return fmt.Sprintf("catching up, at height %d", state.Height)
 	case r.lacksHistory(state):
 		return "fetching history: lacks " + state.report.Missing.RemoveRanges(r.waiver.GivenUp).String()
+	case !state.CanSkipRecovery:
+		return "may be unable to vote, because fewer than a quorum of the current validators have told it that their epoch is open: " +
+			"let it reach their addresses, or remove its follower.upstream and run `pinchain network check` on each of them"
 	default:
 		return ""
 	}
 }
 
-// CountReady returns the number of validators that are reachable, are current, hold their history and implement the rules version.
+// CountReady returns the number of validators that are reachable, are current, hold their history, implement the rules
+// version, and can vote from the first block of the new epoch.
 func (r Readiness) CountReady() (count int) {
 	for index := range r.validators {
 		if r.describeProblem(index) == "" {
@@ -166,6 +169,9 @@ func (r Readiness) isQuorumFetchingHistory() bool {
 	return r.CountReady() < quorum.ComputeQuorum(len(r.validators)) && slices.ContainsFunc(r.validators, r.lacksHistory)
 }
 
-func (r Readiness) canAllSkipRecovery() bool {
-	return !slices.ContainsFunc(r.validators, func(state validatorState) bool { return state.Current && !state.CanSkipRecovery })
+// isPreparing reports a state that usually ends within maxPreparationTime. A node counts the branch of a new reorg as
+// missing until its next poll, and a follower may need a probe before it asks whether the current epoch is open.
+func (r Readiness) isPreparing() bool {
+	return r.isQuorumFetchingHistory() ||
+		slices.ContainsFunc(r.validators, func(state validatorState) bool { return state.Current && !state.CanSkipRecovery })
 }

@@ -32,7 +32,10 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 	}
 	signed, err := combineSignatures(o.Network, change, signatures)
 	if err == nil && !waiver.IsForced {
-		err = o.waitForPreparation(ctx, change, waiver)
+		var readiness Readiness
+		if readiness, err = o.ProbeValidators(ctx, change, waiver); err == nil {
+			err = readiness.CheckQuorum()
+		}
 	}
 	if err != nil {
 		return err
@@ -59,18 +62,6 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 		return fmt.Errorf("epoch %d has not started, but the change may still take effect: %w", change.Epoch, ctx.Err())
 	}
 	return err
-}
-
-func (o *Operator) waitForPreparation(ctx context.Context, change *protocol.NetworkChange, waiver Waiver) error {
-	for deadline := time.Now().Add(maxPreparationTime); ; concurrency.Sleep(ctx, pollInterval) {
-		readiness, err := o.ProbeValidators(ctx, change, waiver)
-		if err == nil {
-			err = readiness.CheckQuorum()
-		}
-		if err != nil || readiness.canAllSkipRecovery() || time.Now().After(deadline) {
-			return err
-		}
-	}
 }
 
 // checkAppliedChange checks that change is the one that started its epoch.
