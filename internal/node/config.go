@@ -45,7 +45,7 @@ type Config struct {
 // PeerConfig locates this validator and the others.
 type PeerConfig struct {
 	ListenAddress string   `toml:"listen_address" comment:"The host:port on which this node accepts connections from its peers. A validator requires it."`
-	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. Empty reads peers.json beside the genesis file."`
+	PeerAddresses []string `toml:"peer_addresses" comment:"One host:port for each validator, in genesis order. An entry applies until a change moves that validator or replaces its key. Empty reads peers.json beside the genesis file."`
 	SeedAddresses []string `toml:"seed_addresses" comment:"The host:port of any current validators, for a node that knows only validators that have left."`
 }
 

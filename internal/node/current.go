@@ -84,7 +84,7 @@ func (v *validator) describeEpoch() rpc.Epoch {
 	e := v.getEpoch()
 	description := rpc.Epoch{Network: e.network, Self: e.self, Changes: e.changes}
 	for index, keys := range e.network.Validators {
-		description.Validators = append(description.Validators, protocol.NamedValidator{Name: e.roster.Names[index], Address: e.roster.Addresses[index], Validator: keys})
+		description.Validators = append(description.Validators, protocol.NamedValidator{Name: e.roster.Names[index], Address: e.roster.GetProposedAddress(index), Validator: keys})
 	}
 	return description
 }

@@ -168,8 +168,8 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	e.changes = epochs.New(epochs.Config{
 		Network: e.network, Self: e.self, Mesh: e.mesh, Store: v.getEpochStore(), Logger: v.getLogger("epochs"),
 		Addresses: e.roster.Addresses, SeedAddresses: v.config.Validators.SeedAddresses, RetiredKeys: v.listRetiredKeys(e.network),
-		FormerAddresses: v.locator.ListFormerAddresses(e.network),
-		Finalized:       v.payloads.Last(), QuorumCertified: e.checkpoints.QuorumCertified(), GetHeader: v.getExecutedHeader, FindIdentity: v.keyring.findIdentity,
+		FormerAddresses: v.locator.ListFormerAddresses(e.network), Locator: v.locator,
+		Finalized: v.payloads.Last(), QuorumCertified: e.checkpoints.QuorumCertified(), GetHeader: v.getExecutedHeader, FindIdentity: v.keyring.findIdentity,
 		GetProgress: func() (protocol.Height, bool) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},

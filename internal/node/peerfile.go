@@ -60,25 +60,37 @@ func readPeerFile(path string, validators []protocol.Validator) ([]Peer, error) 
 	return peers, nil
 }
 
-// loadLocator reads the genesis validators' names and, unless the configuration lists them, their addresses.
+// loadLocator reads the genesis validators' names and addresses from the peer file, unless the configuration lists addresses.
 func (c Config) loadLocator(network *protocol.Network) (locator epochs.Locator, err error) {
 	roster := &locator.Genesis
-	if count := len(c.Validators.PeerAddresses); count > 0 {
-		if count != len(network.Validators) {
-			return locator, fmt.Errorf("validators.peer_addresses has %d entries, expected %d", count, len(network.Validators))
+	peers, err := readPeerFile(GetPeerFilePath(c.GenesisFile), network.Validators)
+	for _, peer := range peers {
+		roster.Names, roster.PublishedAddresses = append(roster.Names, peer.Name), append(roster.PublishedAddresses, peer.Address)
+	}
+	count := len(c.Validators.PeerAddresses)
+	if count == 0 {
+		if err != nil {
+			return locator, fmt.Errorf("validators.peer_addresses is empty, so the node needs the peer file of `pinchain genesis`: %w", err)
 		}
-		for index := range network.Validators {
-			roster.Names = append(roster.Names, protocol.FormatValidatorName(index))
-		}
-		roster.Addresses, locator.OverridesChanges = c.Validators.PeerAddresses, true
+		roster.Addresses = roster.PublishedAddresses
 		return locator, nil
 	}
-	peers, err := readPeerFile(GetPeerFilePath(c.GenesisFile), network.Validators)
-	if err != nil {
-		return locator, fmt.Errorf("validators.peer_addresses is empty, so the node needs the peer file of `pinchain genesis`: %w", err)
+	// The peer file is now optional. It only tells whether the first change moves a validator.
+	if count != len(network.Validators) {
+		return locator, fmt.Errorf("validators.peer_addresses has %d entries, expected %d", count, len(network.Validators))
 	}
-	for _, peer := range peers {
-		roster.Names, roster.Addresses = append(roster.Names, peer.Name), append(roster.Addresses, peer.Address)
+	roster.Names, roster.Addresses, locator.OverridesChanges = nil, c.Validators.PeerAddresses, true
+	for index := range network.Validators {
+		roster.Names = append(roster.Names, protocol.FormatValidatorName(index))
 	}
 	return locator, nil
+}
+
+// CanDetectMove reports whether the node can tell that a change in the epoch of network moves a validator.
+func (c Config) CanDetectMove(network *protocol.Network) bool {
+	if network.Epoch() > 0 || len(c.Validators.PeerAddresses) == 0 {
+		return true
+	}
+	_, err := readPeerFile(GetPeerFilePath(c.GenesisFile), network.Validators)
+	return err == nil
 }

@@ -3,6 +3,7 @@ package epochs
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"sync"
 
 	"github.com/pinchain/pinchain/client/pinapi"
@@ -58,22 +59,25 @@ func (s *Service) signStatus(request challenge, status NodeStatus) []byte {
 	return nil
 }
 
-// ProbeValidators asks the node of each validator in change for its status. Only this node's operator may cause a call.
+// ProbeValidators asks the node of each validator in change for its status, at the address that this node would dial
+// after the change. Only this node's operator may cause a call.
 func (s *Service) ProbeValidators(ctx context.Context, change *protocol.NetworkChange) ([]ValidatorStatus, error) {
 	if err := s.config.Network.CheckChange(change); err != nil {
 		return nil, err
 	}
-	return s.probeAll(ctx, change.Validators), nil
-}
-
-func (s *Service) probeAll(ctx context.Context, validators []protocol.NamedValidator) []ValidatorStatus {
 	var probes sync.WaitGroup
-	statuses := make([]ValidatorStatus, len(validators))
-	for index, validator := range validators {
-		probes.Go(func() { statuses[index] = s.probeValidator(ctx, validator) })
+	statuses, addresses := make([]ValidatorStatus, len(change.Validators)), s.config.Locator.GetNextRoster(s.config.Network, change).Addresses
+	for index, validator := range change.Validators {
+		probes.Go(func() {
+			isOverridden := validator.Address != addresses[index]
+			validator.Address = addresses[index]
+			if statuses[index] = s.probeValidator(ctx, validator); statuses[index].Err != nil && isOverridden {
+				statuses[index].Err = fmt.Errorf("validators.peer_addresses makes this node dial %s: %w", validator.Address, statuses[index].Err)
+			}
+		})
 	}
 	probes.Wait()
-	return statuses
+	return statuses, nil
 }
 
 func (s *Service) probeValidator(ctx context.Context, validator protocol.NamedValidator) ValidatorStatus {

@@ -12,13 +12,26 @@ import (
 
 // Roster has the name and the host:port of each validator of one epoch.
 type Roster struct {
-	Names, Addresses []string
+	Names []string
+	// Addresses are those that this node dials.
+	Addresses []string
+	// PublishedAddresses are those that all nodes share: the signed ones, or in epoch 0 those of the peer file.
+	// They are nil in epoch 0 if there is no such file.
+	PublishedAddresses []string
+}
+
+// GetProposedAddress returns the address that a change signs for a validator that it does not move.
+func (r Roster) GetProposedAddress(index int) string {
+	if r.PublishedAddresses == nil {
+		return r.Addresses[index]
+	}
+	return r.PublishedAddresses[index]
 }
 
 // Locator finds the roster of each epoch. That of the genesis is local configuration.
 type Locator struct {
 	Genesis Roster
-	// OverridesChanges makes Genesis.Addresses apply to the genesis keys in every epoch.
+	// OverridesChanges makes Genesis.Addresses apply to each genesis key until a change moves it.
 	OverridesChanges bool
 }
 
@@ -28,17 +41,52 @@ func findIdentityKey(network *protocol.Network, identityKey []byte) int {
 }
 
 // GetRoster returns the roster of the epoch of network.
-func (l Locator) GetRoster(network *protocol.Network) (roster Roster) {
+func (l Locator) GetRoster(network *protocol.Network) Roster {
 	if network.Epoch() == 0 {
 		return l.Genesis
 	}
-	for _, validator := range network.GetParentPayload().Change.Validators {
-		if index := findIdentityKey(network.Epochs.List()[0], validator.IdentityKey); index >= 0 && l.OverridesChanges {
-			validator.Address = cmp.Or(l.Genesis.Addresses[index], validator.Address)
-		}
-		roster.Names, roster.Addresses = append(roster.Names, validator.Name), append(roster.Addresses, validator.Address)
+	return l.GetNextRoster(network.Epochs.List()[network.Epoch()-1], &network.GetParentPayload().Change.NetworkChange)
+}
+
+// GetNextRoster returns the roster of the epoch that change would start after that of network.
+func (l Locator) GetNextRoster(network *protocol.Network, change *protocol.NetworkChange) (roster Roster) {
+	overrideByKey := l.listOverrides(network, change)
+	for _, validator := range change.Validators {
+		roster.Names = append(roster.Names, validator.Name)
+		roster.Addresses = append(roster.Addresses, cmp.Or(overrideByKey[string(validator.IdentityKey)], validator.Address))
+		roster.PublishedAddresses = append(roster.PublishedAddresses, validator.Address)
 	}
 	return roster
+}
+
+// listOverrides returns the configured address of each genesis identity key that no change up to next has moved.
+// A change moves a key if it signs another address than the one that was published before it.
+func (l Locator) listOverrides(network *protocol.Network, next *protocol.NetworkChange) map[string]string {
+	if !l.OverridesChanges {
+		return nil
+	}
+	epochs := network.Epochs.List()[:network.Epoch()+1]
+	overrideByKey, publishedByKey := make(map[string]string), make(map[string]string)
+	for index, validator := range epochs[0].Validators {
+		overrideByKey[string(validator.IdentityKey)] = l.Genesis.Addresses[index]
+		if l.Genesis.PublishedAddresses != nil {
+			publishedByKey[string(validator.IdentityKey)] = l.Genesis.PublishedAddresses[index]
+		}
+	}
+	applyChange := func(change *protocol.NetworkChange) {
+		for _, validator := range change.Validators {
+			key := string(validator.IdentityKey)
+			if published, isPublished := publishedByKey[key]; isPublished && published != validator.Address {
+				delete(overrideByKey, key)
+			}
+			publishedByKey[key] = validator.Address
+		}
+	}
+	for _, epoch := range epochs[1:] {
+		applyChange(&epoch.GetParentPayload().Change.NetworkChange)
+	}
+	applyChange(next)
+	return overrideByKey
 }
 
 // ListFormerAddresses returns the addresses at which restored validators could resume an earlier epoch, the latest first.

@@ -34,6 +34,8 @@ type Config struct {
 	Store   Store
 	// Addresses has the host:port of each validator. SeedAddresses are those of further nodes.
 	Addresses, SeedAddresses []string
+	// Locator finds the addresses that this node would dial after a change.
+	Locator Locator
 	// FormerAddresses is the result of Locator.ListFormerAddresses.
 	FormerAddresses []string
 	// RetiredKeys are identity keys that may follow this validator.

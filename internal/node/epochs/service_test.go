@@ -253,11 +253,24 @@ func TestRemovedKeysMayFollowButReplacedOnesMayNot(t *testing.T) {
 	first := protocoltest.NewFixture(t, 3)
 	second := first.EndEpoch(t, 5, slices.Concat(first.Keys[:1], protocoltest.DeriveKeys(9, 1)))
 	require.NoError(t, first.Network.Epochs.Append(second.Network.PreviousEnd, nil))
-	locator := Locator{Genesis: Roster{[]string{"validator-0", "validator-1", "validator-2"}, []string{"a:1", "b:1", "c:1"}}}
+	locator := Locator{Genesis: Roster{Names: []string{"validator-0", "validator-1", "validator-2"}, Addresses: []string{"a:1", "b:1", "c:1"}}}
 	require.Equal(t, []hexutil.Bytes{first.Network.Validators[2].IdentityKey}, locator.ListRetiredKeys(second.Network))
 	require.Equal(t, []string{"validator-0.invalid:1", "validator-1.invalid:1"}, locator.GetRoster(second.Network).Addresses)
 	locator.OverridesChanges = true
 	require.Equal(t, []string{"a:1", "validator-1.invalid:1"}, locator.GetRoster(second.Network).Addresses)
+}
+
+func TestProbeDialsTheAddressThatTheMeshWouldUse(t *testing.T) {
+	t.Parallel()
+	fixture, addresses := protocoltest.NewFixture(t, 1), reserveAddresses(t, 2)
+	s := startValidators(t, fixture, addresses, func(s *Service) {
+		s.config.Locator = Locator{Genesis: Roster{Addresses: addresses[1:]}, OverridesChanges: true}
+	})[0]
+	change := &fixture.SignChange(fixture.Keys).NetworkChange
+	change.Validators[0].Address = addresses[0]
+	statuses, err := s.ProbeValidators(t.Context(), change)
+	require.NoError(t, err)
+	require.ErrorContains(t, statuses[0].Err, "validators.peer_addresses makes this node dial "+addresses[1])
 }
 
 func FuzzMessages(f *testing.F) {

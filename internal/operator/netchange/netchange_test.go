@@ -147,6 +147,18 @@ func TestEditsChangeOnlyWhatTheyName(t *testing.T) {
 	}
 }
 
+func TestMoveThatTheNodeWouldIgnoreIsNotProposed(t *testing.T) {
+	_, operators := connectOperators(t)
+	operator, moved := operators[0], operators[0].Validators[1]
+	moved.Address = "moved.invalid:1"
+	edits := Edits{Replaced: map[string]protocol.NamedValidator{"v1": moved}}
+	_, err := operator.ProposeChange(edits)
+	require.NoError(t, err)
+	operator.config.Validators.PeerAddresses = []string{"a:1", "b:1", "c:1", "d:1"}
+	_, err = operator.ProposeChange(edits)
+	require.ErrorContains(t, err, "apply a change without flags first")
+}
+
 func TestDescriptionShowsEachSignedDifference(t *testing.T) {
 	_, operators := connectOperators(t)
 	other := newValidator("other", 9)

@@ -56,6 +56,11 @@ func (o *Operator) ProposeChange(edits Edits) (*protocol.NetworkChange, error) {
 	}
 	for _, validator := range o.Validators {
 		if replacement, isReplaced := edits.Replaced[validator.Name]; isReplaced {
+			isMove := replacement.Address != validator.Address && slices.Equal(replacement.IdentityKey, validator.IdentityKey)
+			if isMove && !o.config.CanDetectMove(o.Network) {
+				return nil, errkind.Invalidf("nodes with validators.peer_addresses and no peers.json would ignore a move of %q in the first change: "+
+					"apply a change without flags first, which signs the present addresses", validator.Name)
+			}
 			change.Validators = append(change.Validators, replacement)
 		} else if !slices.Contains(edits.Removed, validator.Name) {
 			change.Validators = append(change.Validators, validator)
