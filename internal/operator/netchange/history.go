@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -108,8 +109,28 @@ func (r Readiness) listHistoryAtRisk() inventory.Ranges {
 
 func (r Readiness) countSafeCopies() int { return quorum.ComputeMaxFaulty(len(r.validators)) + 1 }
 
+// projectPruning returns r as it will be once every node with sync.retained_blocks has begun to prune. Before that,
+// their reports do not show that some keep less than others.
+func (r Readiness) projectPruning() Readiness {
+	var maxRetainedBlocks uint64
+	for _, state := range slices.Concat(r.validators, r.departing) {
+		maxRetainedBlocks = max(maxRetainedBlocks, state.RetainedBlocks)
+	}
+	r.validators, r.departing = slices.Clone(r.validators), slices.Clone(r.departing)
+	for _, states := range [][]validatorState{r.validators, r.departing} {
+		for index, state := range states {
+			if state.RetainedBlocks > 0 {
+				last := protocol.Height(min(maxRetainedBlocks-state.RetainedBlocks+1, math.MaxInt64))
+				states[index].report.Pruned = state.report.Pruned.AddRanges(inventory.ListUpTo([...]protocol.Height{last, last, last, 0, 0}))
+			}
+		}
+	}
+	return r
+}
+
 // checkHistory returns an error that wraps ErrHistoryAtRisk, and names the value of --give-up, unless listHistoryAtRisk is empty.
 func (r Readiness) checkHistory() error {
+	r = r.projectPruning()
 	atRisk := r.listHistoryAtRisk()
 	if atRisk.IsEmpty() {
 		return nil
@@ -130,8 +151,8 @@ func (r Readiness) checkHistory() error {
 	if !atRisk.RemoveRanges(unpruned).IsEmpty() {
 		flagValue = strings.TrimSuffix(prunedKeyword+","+flagValue, ",")
 	}
-	return fmt.Errorf("%w: it removes the key of %s, which may hold %s, and the new set has fewer copies than %d; "+
-		"let more new validators fetch that history, or pass --give-up %s", ErrHistoryAtRisk, strings.Join(names, ", "), atRisk, r.countSafeCopies(), flagValue)
+	return fmt.Errorf("%w: it removes the key of %s, which may hold %s, and the new set will keep fewer copies than %d; "+
+		"let more new validators fetch and retain that history, or pass --give-up %s", ErrHistoryAtRisk, strings.Join(names, ", "), atRisk, r.countSafeCopies(), flagValue)
 }
 
 // GiveUpHistory makes the node stop waiting for the items of ranges that it is missing, and returns those.

@@ -27,6 +27,9 @@ func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
 		incomplete  = buildState(0, pinapi.HistoryReport{GivenUp: "branches:1"})
 		invalid     = buildState(0, pinapi.HistoryReport{GivenUp: "everything"})
 		syncing     = complete
+		// The chain is shorter than what these two retain.
+		unpruned     = buildState(600, pinapi.HistoryReport{})
+		unprunedLong = buildState(700, pinapi.HistoryReport{})
 	)
 	syncing.Current = false
 	markJoining := func(state validatorState) validatorState {
@@ -54,6 +57,11 @@ func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
 		"its successor is fetching":                 {pruning, markJoining(fetching), complete, "pruned"},
 		"its successor is stopped":                  {pruning, markJoining(stopped), complete, "pruned"},
 		"its successor is not current":              {pruning, markJoining(syncing), complete, "pruned"},
+		"the last archive leaves a short chain":     {unpruned, unpruned, complete, "pruned"},
+		"the one that will retain most leaves":      {unpruned, unpruned, unprunedLong, "pruned"},
+		"all will prune equally":                    {unpruned, unpruned, unpruned, ""},
+		"the one that will retain least leaves":     {unprunedLong, unprunedLong, unpruned, ""},
+		"an archive replaces the last archive":      {unpruned, markJoining(complete), complete, ""},
 		"its report is invalid":                     {incomplete, incomplete, invalid, "branches:1"},
 	} {
 		readiness := Readiness{
