@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,7 @@ import (
 type proposeFlags struct {
 	edits                    netchange.Edits
 	addedPaths, replacements []string
+	validFor                 time.Duration
 }
 
 func newProposeCommand() *cobra.Command {
@@ -25,7 +27,7 @@ func newProposeCommand() *cobra.Command {
 	flags.StringArrayVar(&p.replacements, "replace", nil, "NAME=VALIDATOR_FILE: the new key, name and address of a validator; repeatable")
 	addLimitFlags(flags, &p.edits.Limits, "unchanged")
 	flags.Uint32Var(&p.edits.RulesVersion, "rules-version", 0, "rules version to activate (default: unchanged)")
-	flags.DurationVar(&p.edits.ValidFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h from rules version 3 on)")
+	flags.DurationVar(&p.validFor, "valid-for", 0, "time after which the change and its signatures expire, or 0 for never (default: 720h from rules version 3 on)")
 	return command
 }
 
@@ -37,7 +39,10 @@ func (p *proposeFlags) proposeChange(command *cobra.Command, operator *netchange
 		return err
 	}
 	if !command.Flags().Changed("valid-for") {
-		p.edits.ValidFor = operator.GetDefaultValidity()
+		p.validFor = operator.GetDefaultValidity()
+	}
+	if p.edits.ExpiresAt, err = operator.ComputeExpiry(command.Context(), p.validFor); err != nil {
+		return err
 	}
 	change, err := operator.ProposeChange(p.edits)
 	if err == nil {

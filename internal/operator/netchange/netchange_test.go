@@ -43,7 +43,12 @@ func newValidator(name string, keyIndex int) protocol.NamedValidator {
 }
 
 func (n *fakeNode) GetStatus() pinapi.NodeStatus {
-	return pinapi.NodeStatus{GenesisHash: n.fixture.Network.GenesisHash, Epoch: n.GetEpoch().Epoch}
+	return pinapi.NodeStatus{GenesisHash: n.fixture.Network.GenesisHash, Epoch: n.GetEpoch().Epoch, CertifiedHeight: 7}
+}
+
+// GetBlockSummaries has a block in each second of 1970.
+func (n *fakeNode) GetBlockSummaries(firstHeight, _ uint64) []pinapi.BlockSummary {
+	return []pinapi.BlockSummary{{Height: firstHeight, TimestampMs: 1000 * firstHeight}}
 }
 
 func (n *fakeNode) GetEpoch() pinapi.Epoch {

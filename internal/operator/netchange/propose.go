@@ -2,6 +2,8 @@ package netchange
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,19 +20,46 @@ type Edits struct {
 	Replaced     map[string]protocol.NamedValidator
 	Limits       protocol.BlockLimits
 	RulesVersion uint32
-	// ValidFor, unless zero, sets the expiry of the change.
-	ValidFor time.Duration
+	// ExpiresAt is a result of ComputeExpiry. Zero means never.
+	ExpiresAt protocol.Timestamp
 }
 
 // defaultValidity leaves new validators weeks to fetch the history.
 const defaultValidity = 30 * 24 * time.Hour
 
-// GetDefaultValidity returns the default of Edits.ValidFor. It is 0 if the rules of the current epoch have no expiry.
+// GetDefaultValidity returns the default validFor of ComputeExpiry. It is 0 if the rules of the current epoch have no expiry.
 func (o *Operator) GetDefaultValidity() time.Duration {
 	if o.Network.AllowsChangeExpiry() {
 		return defaultValidity
 	}
 	return 0
+}
+
+// ComputeExpiry returns the time validFor after the latest block, because block timestamps decide whether a change has
+// expired. It uses the local clock if the node is not current, and returns 0 if validFor is 0.
+func (o *Operator) ComputeExpiry(ctx context.Context, validFor time.Duration) (protocol.Timestamp, error) {
+	if validFor < 0 {
+		return 0, errkind.Invalidf("--valid-for is %s, expected a duration that is not negative", validFor)
+	}
+	if validFor == 0 {
+		return 0, nil
+	}
+	status, err := o.client.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	now := time.Now()
+	if !status.Syncing && status.CertifiedHeight > 0 {
+		blocks, err := o.client.GetBlockSummaries(ctx, status.CertifiedHeight, 1)
+		if err != nil {
+			return 0, fmt.Errorf("read the time of block %d: %w", status.CertifiedHeight, err)
+		}
+		if len(blocks) != 1 {
+			return 0, fmt.Errorf("pin_getBlockSummaries lists %d blocks, expected 1", len(blocks))
+		}
+		now = time.UnixMilli(int64(blocks[0].TimestampMs))
+	}
+	return protocol.Timestamp(now.Add(validFor).UnixMilli()), nil
 }
 
 // ProposeChange returns the current epoch with edits applied. Every error wraps errkind.ErrInvalid.
@@ -46,13 +75,7 @@ func (o *Operator) ProposeChange(edits Edits) (*protocol.NetworkChange, error) {
 	}
 	change := &protocol.NetworkChange{
 		Epoch: o.Network.Epoch() + 1, RulesVersion: cmp.Or(edits.RulesVersion, o.Network.GetRulesVersion()),
-		Limits: o.Network.Limits.ApplyEdits(edits.Limits),
-	}
-	if edits.ValidFor < 0 {
-		return nil, errkind.Invalidf("--valid-for is %s, expected a duration that is not negative", edits.ValidFor)
-	}
-	if edits.ValidFor > 0 {
-		change.ExpiresAt = protocol.Timestamp(time.Now().Add(edits.ValidFor).UnixMilli())
+		Limits: o.Network.Limits.ApplyEdits(edits.Limits), ExpiresAt: edits.ExpiresAt,
 	}
 	for _, validator := range o.Validators {
 		if replacement, isReplaced := edits.Replaced[validator.Name]; isReplaced {
