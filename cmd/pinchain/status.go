@@ -170,9 +170,12 @@ func printStatus(command *cobra.Command, status pinapi.NodeStatus, health pinapi
 	if status.IsObserverTipKnown() {
 		balance = fmt.Sprint(publisher.Balance, " satoshis")
 	}
-	if publisher.IsKeyReplaced {
+	switch {
+	case status.ValidatorIndex < 0:
+		printRow("Anchor wallet", "balance unknown, because only a validator tracks it: run `pinchain withdraw-anchor-wallet` before you destroy a former validator's key")
+	case publisher.IsKeyReplaced:
 		printRow("Anchor wallet", "of a replaced key, %s: run `pinchain withdraw-anchor-wallet`, and make the current key the key_file", balance)
-	} else {
+	default:
 		printRow("Anchor wallet", "%s, %s", publisher.Address, balance)
 	}
 	printRow("Anchors", "%d published, %d confirming, %d skipped for lack of funds", publisher.PublishedCount, publisher.ConfirmingCount, publisher.UnfundedCount)

@@ -16,6 +16,7 @@ func TestStatusShowsNoGenesisValuesAfterARestart(t *testing.T) {
 		`State +stalled.*certified 90\nSuperfinal +7 .*Pin +0:`: {
 			Syncing: true, Quorum: 3, ValidatorPeerCount: 3, Sync: pinapi.SyncStatus{State: pinapi.StateStalled}, CertifiedHeight: 90, SuperfinalHeight: 7,
 		},
+		`Anchor wallet +balance unknown.*withdraw`:      {ValidatorIndex: -1, CertifiedHeight: 90},
 		`Outdated rules +version 3 .*--rules-version 4`: {RulesVersion: 3, MaxRulesVersion: 4},
 		`State +ready.*Superfinal +0 `:                  {CertifiedHeight: 90},
 	} {
