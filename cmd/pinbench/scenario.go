@@ -50,6 +50,9 @@ func newScenarioCommand(verb, description string, run func(*scenarioCommand, *sc
 		if _, err := os.Stat(filepath.Dir(c.reportPath)); err != nil {
 			return fmt.Errorf("--report: %w", err)
 		}
+		if err := configfile.CheckReplaceable("--report", c.reportPath, configfile.MatchJSONKeys("passed", "failures")); err != nil {
+			return err
+		}
 		c.options.SimulatorExecutable = filepath.Join(filepath.Dir(executable), "pinchain")
 		c.options.Node.Path = cmp.Or(c.options.Node.Path, c.options.SimulatorExecutable)
 		c.options.Logger = slog.New(slog.NewTextHandler(c.ErrOrStderr(), nil))

@@ -55,6 +55,9 @@ func runReplay(command *cobra.Command, options replayOptions) (err error) {
 	if options.FetchTimeout <= 0 {
 		return fmt.Errorf("--fetch-timeout is %s, expected a positive duration", options.FetchTimeout)
 	}
+	if err := configfile.CheckReplaceable("--report", options.reportPath, configfile.MatchJSONKeys("block_hash", "stored_height")); err != nil {
+		return err
+	}
 	if options.Node, err = node.LoadConfig(options.configPath); err != nil {
 		return fmt.Errorf("--config: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/spf13/cobra"
 
 	"github.com/pinchain/pinchain/client"
@@ -79,9 +80,25 @@ earliest deep one wins. The exit status is 0 only if the node's history agrees w
 	return command
 }
 
+// checkExportPaths lets an export replace only a proof, or a checkpoint of this network.
+func (s *verifySession) checkExportPaths() error {
+	isProof := func(content []byte) bool { return rlp.DecodeBytes(content[1:], new(superfinality.Proof)) == nil }
+	isCheckpoint := func(content []byte) bool {
+		network, err := protocol.LoadNetwork(s.getGenesisPath())
+		if err == nil {
+			_, err = network.DecodeTrustedCheckpoint(content)
+		}
+		return err == nil
+	}
+	return errors.Join(configfile.CheckReplaceable("--export", s.exportPath, isProof), configfile.CheckReplaceable("--export-checkpoint", s.checkpointPath, isCheckpoint))
+}
+
 // runCheck scans the external chain and resolves its anchors before check.
 func (s *verifySession) runCheck(command *cobra.Command, check func(context.Context) error) error {
 	ctx := command.Context()
+	if err := s.checkExportPaths(); err != nil {
+		return err
+	}
 	url, err := s.resolveRPCURL(s.rpcURL)
 	if err != nil {
 		return err
