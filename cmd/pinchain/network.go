@@ -65,7 +65,7 @@ func newShowEpochCommand() *cobra.Command {
 }
 
 func newNextKeyCommand() *cobra.Command {
-	return newNetworkCommand("new-key VALIDATOR_FILE", "Create a key that a change can give to this validator, and write its public validator file",
+	command := newNetworkCommand("new-key VALIDATOR_FILE", "Create a key that a change can give to this validator, and write its public validator file",
 		func(command *cobra.Command, operator *netchange.Operator, args []string) error {
 			keyPath, file, err := operator.CreateNextKey(args[0])
 			if err != nil {
@@ -77,6 +77,8 @@ func newNextKeyCommand() *cobra.Command {
 			fmt.Fprintf(table, "Anchor wallet\t%s (the node uses it once you have made this key its key_file)\n", file.AnchorAddress)
 			return table.Flush()
 		})
+	command.PreRunE = requireNodeUser
+	return command
 }
 
 func newCheckChangeCommand() *cobra.Command {
