@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
@@ -39,6 +40,8 @@ type NodeOptions struct {
 	// SeedAddresses locate current validators, for a node that joins a running network.
 	SeedAddresses []string
 	Profile       Profile
+	// BlockInterval, unless 0, is that of the network. Only ProfilePruned uses it.
+	BlockInterval time.Duration
 }
 
 func (o NodeOptions) validate() error {
@@ -46,6 +49,9 @@ func (o NodeOptions) validate() error {
 		node.CheckAddress("--rpc", o.RPCAddress), checkExternalPeers(o.ExternalPeers), o.Profile.validate())
 	for _, address := range o.SeedAddresses {
 		err = cmp.Or(err, checkDialAddress("--seed-address", address))
+	}
+	if err == nil && o.BlockInterval != 0 && (o.BlockInterval < time.Millisecond || o.Profile != ProfilePruned) {
+		return fmt.Errorf("--block-interval is %s, expected at least 1ms, and only with --profile %s", o.BlockInterval, ProfilePruned)
 	}
 	if err == nil && o.ListenAddress != "" {
 		return node.CheckAddress("--listen", o.ListenAddress)
@@ -62,7 +68,6 @@ func (o NodeOptions) buildConfig() node.Config {
 	config.Name, config.RPC.ListenAddress, config.External.Peers = o.Name, o.RPCAddress, o.ExternalPeers
 	config.Validators.ListenAddress = cmp.Or(o.ListenAddress, net.JoinHostPort(host, port))
 	config.Validators.SeedAddresses = o.SeedAddresses
-	o.Profile.applySettings(&config)
 	return config
 }
 
@@ -76,10 +81,13 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 	if _, err := options.ExternalNetwork.Params(); err != nil {
 		return nil, fmt.Errorf("--external-network: %w", err)
 	}
+	config := options.buildConfig()
+	if err := options.applyProfile(&config); err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	config := options.buildConfig()
 	keyPath := filepath.Join(options.Directory, config.KeyFile)
 	keys, err := node.LoadProductionKeyFile(keyPath)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 const testAccount = "0x00000000000000000000000000000000000000aa"
@@ -219,4 +221,25 @@ func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
 		require.NoError(t, os.RemoveAll(config.KeyFile+".continuity"))
 		require.NoError(t, os.Remove(filepath.Join(options.Directory, ConfigFileName)))
 	}
+}
+
+func TestPrunedProfileKeepsADayAtTheBlockIntervalOfTheNetwork(t *testing.T) {
+	genesis := protocoltest.NewFixture(t, 1, func(genesis *protocol.Genesis) {
+		genesis.SetLimits(protocol.BlockLimits{BlockIntervalMilliseconds: 50})
+	}).Network.Genesis
+	for interval, expected := range map[time.Duration]uint64{0: 1_728_000, time.Second: 86_400} {
+		options := newNodeOptions(t, 0)
+		options.Profile, options.BlockInterval = ProfilePruned, interval
+		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
+		require.NoError(t, configfile.WriteJSON(filepath.Join(options.Directory, "genesis.json"), genesis, 0o600))
+		_, err := InitializeNode(options)
+		require.NoError(t, err)
+		config, err := node.LoadConfig(filepath.Join(options.Directory, ConfigFileName))
+		require.NoError(t, err)
+		require.Equal(t, expected, config.Sync.RetainedBlocks, interval)
+	}
+	options := newNodeOptions(t, 0)
+	options.Profile, options.BlockInterval = ProfilePruned, -time.Second
+	_, err := InitializeNode(options)
+	require.ErrorContains(t, err, "--block-interval is -1s")
 }
