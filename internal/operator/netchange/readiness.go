@@ -33,7 +33,7 @@ type Readiness struct {
 // state. It signs only the request, which authorizes no change.
 func (o *Operator) ProbeValidators(ctx context.Context, change *protocol.NetworkChange, waiver Waiver) (Readiness, error) {
 	readiness, err := o.probeBothSets(ctx, change, waiver)
-	for deadline := time.Now().Add(maxPreparationTime); err == nil && readiness.isPreparing() && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(maxPreparationTime); err == nil && !waiver.IsForced && readiness.isPreparing() && time.Now().Before(deadline); {
 		concurrency.Sleep(ctx, pollInterval)
 		readiness, err = o.probeBothSets(ctx, change, waiver)
 	}
@@ -172,6 +172,8 @@ func (r Readiness) isQuorumFetchingHistory() bool {
 // isPreparing reports a state that usually ends within maxPreparationTime. A node counts the branch of a new reorg as
 // missing until its next poll, and a follower may need a probe before it asks whether the current epoch is open.
 func (r Readiness) isPreparing() bool {
-	return r.isQuorumFetchingHistory() ||
-		slices.ContainsFunc(r.validators, func(state validatorState) bool { return state.Current && !state.CanSkipRecovery })
+	awaitsOpenClaims := func(state validatorState) bool {
+		return state.Current && state.MaxRulesVersion >= r.change.RulesVersion && !state.CanSkipRecovery
+	}
+	return r.isQuorumFetchingHistory() || slices.ContainsFunc(r.validators, awaitsOpenClaims)
 }
