@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester, as a lead from the code.
 
-**Symptom.** After `sudo pinchain recover skip-end-scan` with umask 077, the node cannot read the request, and exits at every start.
+**Symptom.** After root had run `pinchain recover skip-end-scan` with umask 077, a node of another user could not read the request, and exited at its start.
 
 **Cause.** The commands write into the node's directories as whoever runs them.
 
