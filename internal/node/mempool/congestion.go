@@ -100,10 +100,14 @@ func (c *congestion) hasFullBlock() bool {
 // IsCongested implements Load.
 func (p *Pool) IsCongested() bool { return p.isCongested.Load() }
 
+// FollowsOutage implements Load.
+func (p *Pool) FollowsOutage() bool { return p.followsOutage.Load() }
+
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
 	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
+	p.followsOutage.Store(c.drain.recoveryTime > 0)
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return

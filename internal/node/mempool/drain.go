@@ -5,7 +5,7 @@ import "time"
 const (
 	// A backlog is draining if the pool admits at most drainNumerator/drainDenominator of the weight that blocks execute of it.
 	drainNumerator, drainDenominator = 7, 8
-	// maxRecoveryTime is the chain time after a change of leader in which the whole network's throughput counts for the draining.
+	// maxRecoveryTime is the chain time after an outage in which the whole network's throughput counts for the draining.
 	maxRecoveryTime = 30 * time.Second
 	// shareMemory is the number of executed transactions after which the earlier ones count half in a node's share.
 	shareMemory = 1 << 14

@@ -75,10 +75,15 @@ func (p *Pool) IsBehind(networkHeight protocol.Height) bool {
 }
 
 // DiscardProposals follows a change of leader, which may abandon the unfinalized proposals. Their transactions wait again.
+// If a submission has waited for a window, the change ends an outage.
 func (p *Pool) DiscardProposals() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.congestion.drain.recoveryTime = maxRecoveryTime
+	now := p.config.Now()
+	if slices.ContainsFunc(p.local.entries, func(e *Entry) bool { return now.Sub(e.submission.admittedAt) >= p.capacity.Window }) {
+		p.congestion.drain.recoveryTime = maxRecoveryTime
+		p.followsOutage.Store(true)
+	}
 	p.resetOrderedHeights()
 }
 

@@ -116,8 +116,8 @@ type Pool struct {
 	headMutex sync.Mutex
 	// head is the last block applied to table. It is stored only under mutex.
 	head atomic.Pointer[chainHead]
-	// isCongested and backlogHeight are stored only under mutex.
-	isCongested atomic.Bool
+	// isCongested, followsOutage and backlogHeight are stored only under mutex.
+	isCongested, followsOutage atomic.Bool
 	// backlogHeight is the lowest executed height at which there is no backlog.
 	backlogHeight atomic.Uint64
 

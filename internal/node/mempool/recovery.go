@@ -14,6 +14,8 @@ const (
 	// While blocks are full, the queue holds what it serves in maxRecoveryDelay. After a backlog, that time is maxQueueAge.
 	maxRecoveryDelay    = 250 * time.Millisecond
 	maxQueuedRecoveries = 4096
+	// After an outage, clients move their waiting transactions between nodes. The queue takes such a burst in full for maxBurstDuration.
+	maxBurstDuration = 3 * maxQueueAge
 	// backlogPollInterval is the period at which submissions that yield to execution check whether they may continue.
 	backlogPollInterval = 10 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type Load interface {
 	IsCongested() bool
 	// HasBacklog reports whether finalized transactions wait for the execution of earlier ones.
 	HasBacklog() bool
+	// FollowsOutage reports whether a recent change of leader has left old transactions, without a sign of an overload.
+	FollowsOutage() bool
 }
 
 // RecoveryQueue holds the submissions that wait for sender recovery, which is the first costly step of a transaction. It is
@@ -119,6 +123,9 @@ func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
 
 // computeCapacity never limits the delay of a burst that finds the queue empty, or of a machine that only stalls.
 func (q *RecoveryQueue) computeCapacity() int {
+	if q.load.FollowsOutage() && time.Since(q.busySince) <= maxBurstDuration {
+		return maxQueuedRecoveries
+	}
 	maxDelay, isCongested := maxQueueAge, q.load.IsCongested()
 	if isCongested {
 		maxDelay = maxRecoveryDelay

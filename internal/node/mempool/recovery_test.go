@@ -14,10 +14,11 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 )
 
-type fakeLoad struct{ isCongested, hasBacklog atomic.Bool }
+type fakeLoad struct{ isCongested, hasBacklog, followsOutage atomic.Bool }
 
-func (l *fakeLoad) IsCongested() bool { return l.isCongested.Load() }
-func (l *fakeLoad) HasBacklog() bool  { return l.hasBacklog.Load() }
+func (l *fakeLoad) IsCongested() bool   { return l.isCongested.Load() }
+func (l *fakeLoad) HasBacklog() bool    { return l.hasBacklog.Load() }
+func (l *fakeLoad) FollowsOutage() bool { return l.followsOutage.Load() }
 
 // testQueue has one core. It must be used in a synctest bubble.
 type testQueue struct {
@@ -84,6 +85,24 @@ func TestFullBlocksBoundTheDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newTestQueue(true, sleepMillisecond)
 		queue.offerLoad(time.Millisecond/2, 4*time.Second, new(atomic.Int64))
+		startTime := time.Now()
+		queue.clients.Wait()
+		require.InEpsilon(t, maxRecoveryDelay, time.Since(startTime), 0.1)
+	})
+}
+
+func TestBurstAfterAnOutageIsQueuedButALastingOverloadIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newTestQueue(true, sleepMillisecond)
+		queue.followsOutage.Store(true)
+		queue.hasBacklog.Store(true)
+		var refusalCount atomic.Int64
+		queue.offerLoad(time.Millisecond, time.Second, &refusalCount)
+		queue.clients.Wait()
+		require.Zero(t, refusalCount.Load())
+
+		queue.hasBacklog.Store(false)
+		queue.offerLoad(time.Millisecond/2, 2*maxBurstDuration, &refusalCount)
 		startTime := time.Now()
 		queue.clients.Wait()
 		require.InEpsilon(t, maxRecoveryDelay, time.Since(startTime), 0.1)
