@@ -22,24 +22,28 @@ func init() {
 	recoverCommand.AddCommand(
 		newVotingPermissionCommand("start-new-chain", "Let a validator without blocks vote for a new chain",
 			"Use it only if the network has no block, or to discard all of its blocks.",
-			func(height protocol.Height) error {
-				if height > 0 {
-					return fmt.Errorf("the chain of this node has %d blocks: use `pinchain recover resume-from-backup` to continue it", height)
+			func(validator node.StoppedValidator) error {
+				if validator.Height > 0 {
+					return fmt.Errorf("the chain of this node has %d blocks: use `pinchain recover resume-from-backup` to continue it", validator.Height)
 				}
 				return nil
 			}),
 		newVotingPermissionCommand("resume-from-backup", "Let a validator vote from a restored or moved data directory",
 			"Use it only if too few validators have a current disk. Blocks after the newest backup are lost, with their receipts.",
-			func(height protocol.Height) error {
-				if height == 0 {
+			func(validator node.StoppedValidator) error {
+				switch {
+				case validator.HasBlocks:
+					return nil
+				case validator.Height == 0:
 					return errors.New("data_directory has no block: restore a backup first, or use `pinchain recover start-new-chain` to discard the chain")
 				}
-				return nil
+				return fmt.Errorf("data_directory has no block, although epoch %d began after block %d: mount its disk, restore a backup, "+
+					"or let the node fetch the chain from its peers first", validator.Network.Epoch(), validator.Height)
 			}),
 	)
 }
 
-func newVotingPermissionCommand(name, summary, warning string, checkHeight func(protocol.Height) error) *cobra.Command {
+func newVotingPermissionCommand(name, summary, warning string, checkData func(node.StoppedValidator) error) *cobra.Command {
 	var (
 		configPath  string
 		absentNames []string
@@ -57,7 +61,7 @@ func newVotingPermissionCommand(name, summary, warning string, checkHeight func(
 			var height protocol.Height
 			epoch, err := node.PermitVoting(config, config.NewLogger(command.ErrOrStderr()), func(validator node.StoppedValidator) ([]quorum.ValidatorIndex, error) {
 				height = validator.Height
-				if err := checkHeight(height); err != nil {
+				if err := checkData(validator); err != nil {
 					return nil, err
 				}
 				absentPeers, err := validator.FindValidators(absentNames)

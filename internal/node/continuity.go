@@ -46,8 +46,10 @@ type StoppedValidator struct {
 	Network *protocol.Network
 	// Names is in the order of Network.Validators.
 	Names []string
-	// Height is that of the last stored block.
+	// Height is that of the last block that the node knows of, which the copy of an epoch's end beside its key may prove.
 	Height protocol.Height
+	// HasBlocks is false if the data directory is empty, but for what a start takes from that copy.
+	HasBlocks bool
 
 	config Config
 	logger *slog.Logger
@@ -105,10 +107,18 @@ func PermitVoting(config Config, logger *slog.Logger, prepare func(StoppedValida
 		return 0, fmt.Errorf("%s is not a validator key of epoch %d, and a follower needs no permission", config.KeyFile, network.Epoch())
 	}
 	absentPeers, err := prepare(StoppedValidator{
-		Network: network, Names: v.locator.GetRoster(network).Names, Height: max(v.payloads.Last().Load().Height, network.GetFirstHeight()-1), config: config, logger: logger,
+		Network: network, Names: v.locator.GetRoster(network).Names, Height: max(v.payloads.Last().Load().Height, network.GetFirstHeight()-1),
+		HasBlocks: hasOwnPayloads(v.payloads, network.GetFirstHeight()-1), config: config, logger: logger,
 	})
 	if err != nil {
 		return 0, err
 	}
 	return network.Epoch(), config.LocateContinuity(keys).Permit(network.Epoch(), absentPeers...)
+}
+
+// hasOwnPayloads does not count the payload at parentHeight if the log has skipped to it from the genesis.
+func hasOwnPayloads(payloads *payloadlog.Log, parentHeight protocol.Height) bool {
+	lastHeight, missingCount := payloads.Last().Load().Height, payloads.ListGaps().CountHeights()
+	isOnlyParent := lastHeight == parentHeight && missingCount > 0 && missingCount == uint64(lastHeight)-1
+	return lastHeight > 0 && !isOnlyParent
 }
