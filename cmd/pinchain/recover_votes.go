@@ -68,7 +68,10 @@ func newVotingPermissionCommand(name, summary, warning string, checkData func(no
 				if err != nil {
 					return nil, fmt.Errorf("--absent: %w", err)
 				}
-				return absentPeers, validator.PrepareResumption()
+				if err := validator.PrepareResumption(); err != nil {
+					return nil, err
+				}
+				return absentPeers, validator.QuarantinePeers(absentPeers)
 			})
 			if err != nil {
 				return err

@@ -12,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
+	"github.com/pinchain/pinchain/internal/node/quarantine"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -39,6 +40,16 @@ func (v *validator) isDiskContinuous() (bool, error) {
 	}
 	status, err := v.config.LocateContinuity(keys).ReadStatus()
 	return status == continuity.StatusOriginal, err
+}
+
+func (v *validator) wireQuarantine(e *epoch) (err error) {
+	if !e.isFollower() {
+		e.quarantine, err = quarantine.Open(quarantine.Config{
+			Network: e.network, Self: e.self, Names: e.roster.Names, Mesh: e.mesh, Payloads: v.payloads,
+			File: quarantine.LocateFile(vfs.Default, v.config.DataDirectory), Logger: v.getLogger("consensus"),
+		})
+	}
+	return err
 }
 
 // StoppedValidator describes the data of a validator in its latest epoch, while PermitVoting has locked it.
@@ -77,6 +88,11 @@ func (v StoppedValidator) PrepareResumption() error {
 			"from the newest backup of another validator or an earlier one of its own, and repeat this command", directory, err, v.Height)
 	}
 	return err
+}
+
+// QuarantinePeers makes the validator ignore exactly absentPeers, until each proves that it has no discarded block.
+func (v StoppedValidator) QuarantinePeers(absentPeers []quorum.ValidatorIndex) error {
+	return quarantine.LocateFile(vfs.Default, v.config.DataDirectory).Write(quarantine.Record{Epoch: v.Network.Epoch(), Peers: absentPeers})
 }
 
 // PermitVoting lets the stopped validator of config vote in its latest epoch, which it returns, without a proof that its consensus

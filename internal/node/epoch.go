@@ -21,6 +21,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peertips"
 	"github.com/pinchain/pinchain/internal/node/pin"
+	"github.com/pinchain/pinchain/internal/node/quarantine"
 	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/node/transactionpath"
@@ -41,6 +42,7 @@ type epoch struct {
 	clock      *networktime.Clock
 	bodies     *bodyexchange.Exchange
 	tips       *peertips.Exchange
+	quarantine *quarantine.Service
 
 	pins        *pin.Service
 	ordering    transactionpath.Ordering
@@ -67,7 +69,7 @@ func (v *validator) enterLatestEpoch() error {
 			e.network.Epoch(), e.network.GetRulesVersion(), e.network.GetFirstHeight(), protocol.GetMaxRulesVersion())
 	}
 	v.applyBlockInterval(e.network)
-	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireTransactionPath, v.wireCheckpoints, v.wireProber, v.wireAnchoring, v.wireOrdering} {
+	for _, step := range []func(*epoch) error{v.storeParentPayload, v.wireMesh, v.wireQuarantine, v.wireTransactionPath, v.wireCheckpoints, v.wireProber, v.wireAnchoring, v.wireOrdering} {
 		if err := step(e); err != nil {
 			return err
 		}
@@ -246,6 +248,7 @@ func (v *validator) listEpochServices(e *epoch) serviceTable {
 	}
 	if !e.isFollower() {
 		services["pin"], services["anchor"], services["collectors"] = e.pins.Run, e.anchors.Run, e.collectors.Run
+		services["quarantine"] = e.quarantine.Run
 	}
 	return services
 }

@@ -55,7 +55,7 @@ func getBlockTime(t *testing.T, entry *client.Client, height *big.Int) time.Time
 func TestNoBlockPrecedesTheGenesisTime(t *testing.T) {
 	runInParallel(t)
 	_, externalPeers := startExternalChain(t)
-	operators := setUpOperators(t, externalPeers, common.Address{1})[:3]
+	operators := setUpOperators(t, externalPeers, common.Address{1})
 	var genesis protocol.Genesis
 	require.NoError(t, json.Unmarshal([]byte(operators[0].readFile("genesis.json")), &genesis))
 	genesis.Timestamp += 8000

@@ -42,6 +42,7 @@ const (
 	ChannelAnchorReport          ChannelID = 23
 	ChannelLateTransactions      ChannelID = 24
 	ChannelHeightProof           ChannelID = 29
+	ChannelLastPayload           ChannelID = 35
 	ChannelNetworkChange         ChannelID = 40
 	ChannelEpochEnd              ChannelID = 41
 )
@@ -152,7 +153,7 @@ func (c *Channel) closeQueues() {
 // receiveMessage skips the messages of unknown channels, so that a release can add one.
 func (l *link) receiveMessage(header frameHeader) error {
 	channel := l.mesh.channels[header.channel]
-	if channel == nil || !l.permitsPeer(channel.config.IsOpenToFollowers, channel.config.IsHandledByFollowers) {
+	if channel == nil || l.peer.isQuarantined.Load() || !l.permitsPeer(channel.config.IsOpenToFollowers, channel.config.IsHandledByFollowers) {
 		return header.skipBody(l.stream)
 	}
 	if channel.lane != l.lane {

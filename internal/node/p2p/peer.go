@@ -37,6 +37,7 @@ type peer struct {
 	// requestSlots and serveSlots bound the open requests to and from the peer.
 	requestSlots, serveSlots *semaphore.Weighted
 	limits                   *peerLimits
+	isQuarantined            atomic.Bool
 }
 
 func newPeer(index quorum.ValidatorIndex) *peer {

@@ -70,7 +70,7 @@ func (s *Service) Request(ctx context.Context, to quorum.ValidatorIndex, request
 		return nil, errkind.Invalidf("request to service %d has %d bytes, expected at most %d", s.config.ID, len(request), s.config.MaxRequestBytes)
 	}
 	link := s.mesh.getLink(to, laneBulk)
-	if link == nil {
+	if link == nil || !link.peer.permitsService(s.config.ID) {
 		return nil, errkind.Unavailablef("validator %d is not connected", to)
 	}
 	response, err := s.exchangeFrames(ctx, link, request)
@@ -156,7 +156,7 @@ func (s *Service) serveRequest(link *link, request []byte) (frameKind, []byte) {
 
 func (l *link) receiveRequest(header frameHeader) error {
 	service := l.mesh.services[header.channel]
-	if service == nil || l.lane != laneBulk || !l.permitsPeer(service.config.IsOpenToFollowers, service.config.IsServedByFollowers) {
+	if service == nil || l.lane != laneBulk || !l.peer.permitsService(header.channel) || !l.permitsPeer(service.config.IsOpenToFollowers, service.config.IsServedByFollowers) {
 		l.sendResponse(header, frameFailure, []byte("unknown service"))
 		return header.skipBody(l.stream)
 	}

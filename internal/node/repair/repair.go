@@ -75,7 +75,8 @@ func (r *Repairer) RepairStore(ctx context.Context, cause error) error {
 		return fmt.Errorf("%w; %w", cause, r.replayError)
 	}
 	if r.isRepaired[storeKind] {
-		return fmt.Errorf("%w; the damage recurred after a repair, so check the disk", cause)
+		return fmt.Errorf("%w; the damage recurred after a repair, so check the disk; if the network was restored from an older backup than this node's data, "+
+			"move %s and %s aside instead, and restart the node", cause, r.paths.DataDirectory, r.paths.DerivedDirectory)
 	}
 	r.isRepaired[storeKind] = true
 	network, err := protocol.LoadNetwork(r.paths.GenesisFile)

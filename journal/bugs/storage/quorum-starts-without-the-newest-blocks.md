@@ -18,6 +18,7 @@ A validator that cannot get those blocks says whose backup to restore. No block 
 
 **Changed tests.** `TestFirstStartOfAKeyCompletesAQuorum` asserted the bug, and is now `TestFirstStartOfAKeyWaitsForAValidatorThatIsDown`. `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
 `TestPermittedValidatorsResumeFromBackupsOfDifferentAges`, `TestSnapshotFromRetiredKeysGivesNoAnswer` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.
+`TestNoBlockPrecedesTheGenesisTime` starts all four validators instead of three.
 
 **Changed script.** That of the pruned backup expected a receipt without any further step. Its copy waits for the log's advice, requires that no block was finalized, follows the advice, and then requires the receipt.
 
