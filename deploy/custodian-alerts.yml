@@ -106,3 +106,11 @@ groups:
         annotations:
           summary: The children of the last 24 hours use over 80% of their limit. The contract's fee rate is probably too low.
           runbook: docs/lend/custodian.md#fees
+
+      - alert: CustodianUnhealthy
+        expr: pinchain_custodian_problems > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: /healthz lists a lasting problem, which may have no alert of its own.
+          runbook: docs/lend/custodian.md#monitoring

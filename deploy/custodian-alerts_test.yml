@@ -69,3 +69,14 @@ tests:
           - { labels: '{alertname="CustodianContractOutdated"}', value: 1 }
           - { labels: '{alertname="CustodianFeeWalletLow"}', value: 1 }
           - { labels: '{alertname="CustodianFeeLimitNear"}', value: 1 }
+
+  - name: only a lasting problem fires the general alert
+    interval: 15s
+    input_series:
+      - { series: pinchain_custodian_problems, values: 1x60 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="CustodianUnhealthy"}', value: 1 }

@@ -46,3 +46,11 @@ groups:
         annotations:
           summary: The signer has seen no external block for 15 block intervals.
           runbook: docs/lend/signer.md#monitoring
+
+      - alert: SignerUnhealthy
+        expr: pinchain_signer_problems > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: /healthz lists a lasting problem, which may have no alert of its own.
+          runbook: docs/lend/signer.md#monitoring

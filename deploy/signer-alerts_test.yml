@@ -37,3 +37,14 @@ tests:
           - { labels: '{alertname="SignerKeyStoreFailing"}', value: 1 }
           - { labels: '{alertname="SignerNotFollowingAnchors"}', value: 1 }
           - { labels: '{alertname="SignerExternalTipStale"}', value: 1 }
+
+  - name: only a lasting problem fires the general alert
+    interval: 15s
+    input_series:
+      - { series: pinchain_signer_problems, values: 1x60 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples:
+          - { labels: '{alertname="SignerUnhealthy"}', value: 1 }

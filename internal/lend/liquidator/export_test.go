@@ -8,3 +8,6 @@ func (l *Liquidator) ShortenSweep() int {
 	l.book.sweepPageCount = readerCount
 	return readerCount * lend.PositionPageLength
 }
+
+// ExpireHead makes the last new block older than maxHeadAge.
+func (l *Liquidator) ExpireHead() { l.headTime = l.headTime.Add(-2 * maxHeadAge) }

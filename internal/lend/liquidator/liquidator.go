@@ -26,6 +26,8 @@ const (
 	maxBatchLength = 32
 	// maxPendingBatches transactions are sent at once. They bound the work behind which a borrower's transaction can wait.
 	maxPendingBatches = 16
+	// maxHeadAge is the time without a new block after which the copy of the loan book may be outdated.
+	maxHeadAge = time.Minute
 )
 
 // Liquidator spends at most the token balance of its client's account.
@@ -40,6 +42,8 @@ type Liquidator struct {
 	// receiptHeight is the block of the last seizure.
 	receiptHeight uint64
 	seizureCount  int
+	// headTime is the monotonic time at which the book's height last changed.
+	headTime time.Time
 }
 
 // round is the state of one call of RunRound.
@@ -60,7 +64,7 @@ func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 	if l.book == nil {
 		l.book = newBook(l.Client.Reader)
 	}
-	startTime, wasLoaded := time.Now(), l.book.isLoaded
+	startTime, wasLoaded, lastHeight := time.Now(), l.book.isLoaded, l.book.height
 	err := l.book.updateLoans(ctx, l.receiptHeight)
 	if err == nil && wasLoaded {
 		_, err = l.book.advanceSweep(ctx)
@@ -73,6 +77,13 @@ func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 	if err = r.clearLoans(ctx); r.balance == nil {
 		return service.Report{}, err
 	}
+	if l.book.height != lastHeight {
+		l.headTime = time.Now()
+	} else if time.Since(l.headTime) > maxHeadAge {
+		r.problems = append(r.problems, fmt.Sprintf("the node has had no block after %d for over %s", lastHeight, maxHeadAge))
+	}
+	// Without this check, missing gas would show only in a crash.
+	err = errors.Join(err, l.Client.CheckGasBalance(ctx))
 	balanceUnits, _ := r.balance.Float64()
 	return service.Report{Problems: r.problems, Metrics: []service.Metric{
 		{Name: "liquidatable_positions", Value: float64(r.liquidatableCount), Help: "Liquidatable positions with collateral at the start of the last round."},
@@ -122,6 +133,9 @@ func (r *round) planSeizures(ctx context.Context) (*plan, error) {
 	p.seizures = p.seizures[:min(len(p.seizures), maxCount)]
 	if r.problems = nil; p.unfundedCount > 0 {
 		r.problems = []string{fmt.Sprintf("the balance of %s is too low for %d positions", lend.FormatAmount(balance), p.unfundedCount)}
+	}
+	if price.Age > uint64(risk.MaxPriceAge) {
+		r.problems = append(r.problems, "the contract's price is stale")
 	}
 	if len(refused) > 0 {
 		r.problems = append(r.problems, fmt.Sprintf("%d positions stay liquidatable after a refused seizure, including %s: %s", len(refused), refused[0], r.refusals[refused[0]]))

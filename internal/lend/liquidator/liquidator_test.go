@@ -3,12 +3,14 @@ package liquidator_test
 import (
 	"math/big"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/contracts"
@@ -127,6 +129,23 @@ func TestPositionThatStaysLiquidatableAfterARefusalIsAProblem(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, report.Problems, 1)
 	require.Contains(t, report.Problems[0], "1 positions stay liquidatable after a refused seizure")
+}
+
+func TestIdleLiquidatorReportsAFrozenNodeAStalePriceAndMissingGas(t *testing.T) {
+	f := newFixture(t)
+	f.runHealthyRound()
+	f.liquidator.ExpireHead()
+	report, err := f.liquidator.RunRound(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(report.Problems, ""), "the node has had no block after")
+
+	key, err := crypto.GenerateKey()
+	require.NoError(t, err)
+	f.liquidator.Client = lend.NewClient(f.poolNode, f.operator.Deployment, key)
+	f.AdvanceTime(2 * time.Hour)
+	report, err = f.liquidator.RunRound(t.Context())
+	require.ErrorIs(t, err, lend.ErrNoGas)
+	require.Equal(t, []string{"the contract's price is stale"}, report.Problems)
 }
 
 // addEmptyPositions lists count further accounts, each with a deposit and no debt.

@@ -19,7 +19,11 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
-const httpTimeout = 10 * time.Second
+const (
+	httpTimeout = 10 * time.Second
+	// maxRoundTime is the duration from which a running round is a problem, because the last report is then outdated.
+	maxRoundTime = time.Minute
+)
 
 // Metric is a counter if its name ends with _total, and otherwise a gauge.
 type Metric struct {
@@ -85,7 +89,15 @@ func (l Loop) Run(ctx context.Context, listener net.Listener) {
 	l.Logger.Info("serving /healthz and /metrics", "url", "http://"+listener.Addr().String())
 	for {
 		roundContext, cancel := context.WithTimeout(ctx, l.RoundTimeout)
+		previous := published.Load()
+		overrun := time.AfterFunc(maxRoundTime, func() {
+			problem := fmt.Sprintf("the current round has run for over %s", maxRoundTime)
+			if published.CompareAndSwap(previous, &Report{append(slices.Clip(previous.Problems), problem), previous.Metrics}) {
+				l.Logger.Warn("unhealthy", "problems", problem)
+			}
+		})
 		report, err := l.RunRound(roundContext)
+		overrun.Stop()
 		cancel()
 		if ctx.Err() != nil {
 			return
@@ -93,7 +105,7 @@ func (l Loop) Run(ctx context.Context, listener net.Listener) {
 		if err != nil {
 			report.Problems = append(report.Problems, "the last round failed: "+FormatError(err))
 		}
-		if previous := published.Swap(&report); len(report.Problems) > 0 && !slices.Equal(previous.Problems, report.Problems) {
+		if published.Store(&report); len(report.Problems) > 0 && !slices.Equal(previous.Problems, report.Problems) {
 			l.Logger.Warn("unhealthy", "problems", strings.Join(report.Problems, "; "))
 		}
 		if !concurrency.Sleep(ctx, l.Interval) {

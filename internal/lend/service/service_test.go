@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -47,3 +48,30 @@ func TestPagesShowTheResultOfTheLastRound(t *testing.T) {
 	}}.Run(ctx, listener)
 	require.Equal(t, 3, roundCount)
 }
+
+// idleListener accepts no connection.
+type idleListener chan struct{}
+
+func (l idleListener) Accept() (net.Conn, error) { <-l; return nil, net.ErrClosed }
+
+func (l idleListener) Close() error { close(l); return nil }
+
+func (idleListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+func TestRoundThatHangsIsAProblemBeforeItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		log := make(lineWriter, 8)
+		service.Loop{RoundTimeout: time.Hour, Logger: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn})), RunRound: func(ctx context.Context) (service.Report, error) {
+			<-ctx.Done()
+			return service.Report{}, nil
+		}}.Run(ctx, make(idleListener))
+		require.Len(t, log, 1)
+		require.Contains(t, <-log, "the current round has run for over 1m0s")
+	})
+}
+
+type lineWriter chan string
+
+func (w lineWriter) Write(line []byte) (int, error) { w <- string(line); return len(line), nil }

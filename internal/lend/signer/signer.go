@@ -87,6 +87,7 @@ type Service struct {
 	// These fields need no lock, so a request for an unknown or a signed payment never takes it.
 	publishedStatus atomic.Pointer[status]
 	refusalCount    atomic.Int64
+	unprovable      atomic.Pointer[unprovableSeries]
 	receiptReads    *semaphore.Weighted
 	// provenPayments holds the payments of superfinal announcements, and signatures the results by txid.
 	provenPayments *lru.Cache[common.Hash, []lend.Payment]
@@ -249,7 +250,7 @@ func (s *Service) SignPayment(ctx context.Context, request Request) (signature [
 		}
 	}()
 	payments, err := s.provePayments(ctx, request.Announcement)
-	if err != nil {
+	if s.recordProof(err); err != nil {
 		return nil, err
 	}
 	index := slices.IndexFunc(payments, func(payment lend.Payment) bool { return payment.Index == request.Index })

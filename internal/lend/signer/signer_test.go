@@ -228,6 +228,20 @@ func TestPaymentOfAnUnknownKeyVersionIsAProblem(t *testing.T) {
 	require.Contains(t, f.getPage(http.MethodGet, "/healthz", "").Body.String(), "outdated deployment record")
 }
 
+func TestNodeThatProvesNoAnnouncementIsAProblem(t *testing.T) {
+	f := newFixture(t)
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	getHealth := func() string { return f.getPage(http.MethodGet, "/healthz", "").Body.String() }
+	require.ErrorIs(t, f.requestSignature(lend.Payment{}), ErrUnprovable)
+	require.Equal(t, "healthy\n", getHealth())
+	f.service.unprovable.Load().startTime = time.Now().Add(-2 * maxUnprovableTime)
+	require.ErrorIs(t, f.requestSignature(lend.Payment{}), ErrUnprovable)
+	require.Contains(t, getHealth(), "cannot prove announcements")
+	require.NoError(t, f.requestSignature(payment))
+	require.Equal(t, "healthy\n", getHealth())
+}
+
 func TestKeyStoreThatRefusesIsAskedOnceInEachExternalBlock(t *testing.T) {
 	f, requestCount := newFixture(t), 0
 	signPSBT := f.config.Key.SignPSBT

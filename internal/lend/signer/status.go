@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -15,6 +16,8 @@ const (
 	maxSyncAge = time.Minute
 	// limitProblemTime is the time for which a refusal by the ledger is a problem. The custodian asks again within seconds.
 	limitProblemTime = 5 * time.Minute
+	// maxUnprovableTime is the time for which no announcement may be provable before that is a problem.
+	maxUnprovableTime = time.Minute
 	// warningInterval is the least time between two logs of the problems.
 	warningInterval = time.Minute
 )
@@ -29,7 +32,28 @@ type status struct {
 	syncErr, limitErr, keyStoreErr, recordErr error
 
 	superfinalHeight, dailyOutflow uint64
-	signatureCount                 int
+	// unprovable is a copy of Service.unprovable.
+	unprovable     *unprovableSeries
+	signatureCount int
+}
+
+// unprovableSeries is the requests that failed with ErrUnprovable since the last proven one. It is immutable.
+type unprovableSeries struct {
+	startTime, lastTime time.Time
+	lastErr             error
+}
+
+// recordProof takes the result of provePayments.
+func (s *Service) recordProof(err error) {
+	if err == nil {
+		s.unprovable.Store(nil)
+	} else if errors.Is(err, ErrUnprovable) {
+		series := &unprovableSeries{time.Now(), time.Now(), err}
+		if last := s.unprovable.Load(); last != nil {
+			series.startTime = last.startTime
+		}
+		s.unprovable.Store(series)
+	}
 }
 
 func (s *Service) publishStatus() {
@@ -51,6 +75,9 @@ func (s *status) listProblems(now time.Time) (problems []string) {
 	if s.keyStoreErr != nil {
 		problems = append(problems, "cannot use the key store: "+service.FormatError(s.keyStoreErr))
 	}
+	if u := s.unprovable; u != nil && u.lastTime.Sub(u.startTime) > maxUnprovableTime && now.Sub(u.lastTime) < limitProblemTime {
+		problems = append(problems, "cannot prove announcements: "+service.FormatError(u.lastErr))
+	}
 	if s.recordErr != nil {
 		problems = append(problems, "outdated deployment record: "+service.FormatError(s.recordErr))
 	}
@@ -58,6 +85,7 @@ func (s *status) listProblems(now time.Time) (problems []string) {
 }
 
 func (s *Service) logProblems() {
+	s.status.unprovable = s.unprovable.Load()
 	if problems := s.status.listProblems(time.Now()); len(problems) > 0 && time.Since(s.status.warningTime) >= warningInterval {
 		s.status.warningTime = time.Now()
 		s.Logger.Warn("unhealthy", "problems", strings.Join(problems, "; "))
@@ -65,7 +93,8 @@ func (s *Service) logProblems() {
 }
 
 func (s *Service) getReport() service.Report {
-	published := s.publishedStatus.Load()
+	published := *s.publishedStatus.Load()
+	published.unprovable = s.unprovable.Load()
 	convertBool := map[bool]float64{true: 1}
 	return service.Report{Problems: published.listProblems(time.Now()), Metrics: []service.Metric{
 		{Name: "sync_age_seconds", Value: time.Since(published.syncTime).Seconds(), Help: "Time since the last round that reached the external peers and a node."},

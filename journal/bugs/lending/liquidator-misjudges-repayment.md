@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestSeizureNeedsOnlyItsExactRepayment` and `TestPositionThatStaysLiquidatableAfterARefusalIsAProblem` in `internal/lend/liquidator`.
+**Test.** `TestSeizureNeedsOnlyItsExactRepayment` and `TestPositionThatStaysLiquidatableAfterARefusalIsAProblem` in `internal/lend/liquidator`. The testers' two scripts mint tokens, which contract version 5 delays, so their copies deploy with `--timelock=0`. Those copies show the bugs on 0.2.0, and pass now.
