@@ -71,6 +71,8 @@ func (n *lenderNetwork) monitorLoan() {
 	require.Contains(t, n.runFailingLend("price", "5"), "PriceChangeTooLarge")
 	require.Contains(t, n.runLend("positions"), "1 coin 30000 DUSD 35000 DUSD 0 DUSD false borrowers: 1 liquidatable: 0 total collateral: 1 coin total debt: 30000 DUSD")
 	require.NotContains(t, n.runLend("positions", "--liquidatable"), "0x")
+	waitForText(t, "disputed price", readHealth)
+	n.runLend("price", "50000")
 	n.mineUntilText("200 OK", readHealth)
 
 	n.runLend("price", "20000", "--force")

@@ -2,7 +2,7 @@
 
 **Found by** independent model testers who followed the manual, and a model reviewer.
 
-**How it showed.** After a key rotation, a custodian with the old `lend.json` claimed no new deposit and reported health. Its alarm for bad debt never ended after a write-off. Each crash benchmark left about 2,650 surpluses unclaimed. The unit file gave the custodian a random metrics port. Step 3 of the followers' setup added a second `[follower]` table, which TOML refuses.
+**How it showed.** After a key rotation, a custodian with the old `lend.json` claimed no new deposit and reported health. Its alarm for bad debt never ended after a write-off. Each crash benchmark left about 2,650 surpluses unclaimed, some of them below the minimum deposit. The unit file gave the custodian a random metrics port. Step 3 of the followers' setup added a second `[follower]` table, which TOML refuses.
 
 **Cause.** Nothing compared the record with the contract. A written-off debt is still owed, so it was summed too. The custodian claimed only for registered accounts.
 
