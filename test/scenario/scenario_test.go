@@ -32,7 +32,7 @@ const (
 var minValidatorCounts = map[string]int{"epochs": 6}
 
 // minCoresPerValidator has the scenarios whose lies need more than coresPerValidator.
-var minCoresPerValidator = map[string]float64{"failover": 2}
+var minCoresPerValidator = map[string]float64{"failover": 3}
 
 // binaryDirectory holds the built programs.
 var binaryDirectory string
@@ -118,10 +118,11 @@ func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 		"groups.west={to=75}", "groups.east={from=75, to=150}", `regions=["west", "east"]`)
 }
 
-// Each invalid proposal ends the liar's term, so it must lead again.
+// Each invalid proposal ends the liar's term, so it must lead again. The second lie must wait for that.
 func TestScenarioLieContinuesUntilItHasItsEvidence(t *testing.T) {
-	runScenario(t, "split", 4, "warm_up=1s", "duration=30s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
-		`fault=[{kind="lie", at="1s", duration="2s", group="faulty", leaders=1, lies=["unknown_pin"], min={unknown_pin=3}}]`)
+	const lie = `{kind="lie", at="%s", duration="2s", group="faulty", leaders=1, name="%s", lies=["%[2]s"], min={%[2]s=%d}}`
+	runScenario(t, "split", 4, "warm_up=1s", "duration=36s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
+		"fault=["+fmt.Sprintf(lie, "1s", "unknown_pin", 3)+","+fmt.Sprintf(lie, "4s", "backward_pin", 1)+"]")
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {

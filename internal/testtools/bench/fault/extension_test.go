@@ -25,3 +25,14 @@ func TestExtensionEndsBeforeAConflictOrTooManyFaults(t *testing.T) {
 		require.Equal(t, expected, schedule.findLatestEnd(schedule.faults[0]), later)
 	}
 }
+
+func TestLieOfLeadersMayPostponeLaterOnesButNoOtherFault(t *testing.T) {
+	schedule, err := parseSchedule(t, `{name="invalid", kind="lie", lies=["unknown_pin", "backward_pin", "bad_shards"], at="1s", every="4s", duration="2s", group="last", leaders=1},`+
+		`{kind="kill", at="18s", duration="2s", group="last"}`)
+	require.NoError(t, err)
+	var latestEnds []time.Duration
+	for _, fault := range schedule.faults[:3] {
+		latestEnds = append(latestEnds, schedule.findLatestEnd(fault))
+	}
+	require.Equal(t, []time.Duration{9 * time.Second, 13 * time.Second, 17 * time.Second}, latestEnds)
+}

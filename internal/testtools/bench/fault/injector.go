@@ -109,12 +109,15 @@ func (i *Injector) Run(ctx context.Context, clock load.Clock) ([]Observation, er
 	defer cancel()
 	observations := make([]Observation, len(i.Schedule.faults))
 	var runs sync.WaitGroup
+	var started []*faultRun
 	initialOffset := clock.GetOffset()
 	for index, fault := range i.Schedule.faults {
 		observations[index] = Observation{Name: fault.Name, Evidence: Evidence{}}
-		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index]}
+		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index], liesEnded: make(chan struct{})}
 		if fault.getStart() >= initialOffset && clock.WaitUntil(ctx, fault.getStart()) {
 			i.Logger.Info("fault", "name", fault.Name, "kind", fault.Kind, "at", fault.At, "duration", fault.Duration, "validators", fault.validators)
+			run.predecessors = slices.DeleteFunc(slices.Clone(started), func(earlier *faultRun) bool { return !i.isSingleHost() || !fault.waitsFor(earlier.Fault) })
+			started = append(started, run)
 			runs.Go(func() { run.applyLocalPart(ctx) })
 		}
 	}
@@ -134,6 +137,14 @@ type faultRun struct {
 	waitOnce       sync.Once
 	isHandoverDone atomic.Bool
 
+	// predecessors has the runs that this one waits for, and postponement is how late it has started because of them.
+	predecessors []*faultRun
+	postponement time.Duration
+	// liesEnded is closed at liesEndOffset, when this run no longer delays a later one.
+	liesEnded     chan struct{}
+	liesEndOffset time.Duration
+	endOnce       sync.Once
+
 	mutex       sync.Mutex
 	observation *Observation
 }
@@ -141,12 +152,16 @@ type faultRun struct {
 func (r *faultRun) applyLocalPart(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
+	defer r.endLies()
 	isCoordinator := r.Simulator != nil
 	if r.handover != nil && len(r.Validators) > 0 {
 		background.Go(func() {
 			r.addError(cmp.Or(r.passLeadership(ctx), r.repeatHandover(ctx)))
 			r.isHandoverDone.Store(true)
 		})
+	}
+	if len(r.predecessors) > 0 {
+		r.waitForPredecessors(ctx)
 	}
 	if r.LeaderCount > 0 {
 		r.addError(r.targetLeaders(ctx))

@@ -63,6 +63,7 @@ func (a *lie) applyToProcess(ctx context.Context, run *faultRun, validator *supe
 		return err
 	}
 	run.waitOnce.Do(func() { run.addError(run.waitForLies(ctx, a.Lies)) })
+	run.endLies()
 	end := run.clock.GetOffset()
 	if err := cmp.Or(ctx.Err(), setLies(nil, previousCommand)); err != nil {
 		return err
