@@ -12,7 +12,6 @@ import (
 
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
-	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/testtools/bench/record"
 	"github.com/pinchain/pinchain/internal/testtools/bench/scenario"
@@ -64,9 +63,13 @@ type rejoinObserver struct {
 	checkpointHeight uint64
 	cachedQueryCount uint64
 	isInterrupted    bool
-	// isEarlyLeader is set from a block that the validator proposed with a lagging index until that term ends.
-	isEarlyLeader bool
-	figures       Rejoin
+	// earlyTerm is the term of the validator's first block, from then until it has resigned. It is otherwise 0.
+	earlyTerm uint64
+	// lastSample is the view with the highest certified height, and unconfirmedNeededCount counts the blocks that
+	// needed the validator since its last status.
+	lastSample             networkView
+	unconfirmedNeededCount int
+	figures                Rejoin
 }
 
 func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
@@ -122,6 +125,11 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	o.countNeededBlocks(network)
+	terms, err := o.readTerms(network)
+	if err != nil {
+		return err
+	}
 	own, err := o.getStatus(ctx, o.validator.Index)
 	if err != nil {
 		return ctx.Err() // It does not listen yet.
@@ -135,18 +143,22 @@ func (o *rejoinObserver) pollOnce(ctx context.Context) error {
 	}
 	if o.recordFirstTime(&o.figures.LeadMs, network.rejoining.ProposedHeight > o.initial.OrderedHeight) {
 		o.countIf(earlyLeaderCount, isIndexBehind)
-		o.isEarlyLeader = isIndexBehind
+		o.earlyTerm = terms.findLastTerm(own.ValidatorIndex)
 	}
-	if o.isEarlyLeader && own.Leader != nil && *own.Leader != own.ValidatorIndex {
-		o.countIf(resignedCount, isIndexBehind && own.TermEndCause == string(consensus.CauseResigned))
-		o.isEarlyLeader = false
+	if o.earlyTerm > 0 && terms.hasResigned(own.ValidatorIndex, o.earlyTerm) {
+		o.countIf(resignedCount, isIndexBehind)
+		o.earlyTerm = 0
 	}
+	if isIndexBehind {
+		o.addEvidence(neededBlockCount, o.unconfirmedNeededCount)
+	}
+	o.unconfirmedNeededCount = 0
 	o.recordFirstTime(&o.figures.IndexMs, own.ObserverTip.Height >= o.initial.Pin.Height)
 	signedHeight := network.rejoining.CheckpointHeight
 	o.countIf(earlyCheckpointCount, signedHeight > o.checkpointHeight && signedHeight+maxCurrentLagBlocks < o.previous.CertifiedHeight)
 	o.checkpointHeight = max(o.checkpointHeight, signedHeight)
 	if own.Syncing {
-		o.observeNetworkProgress(network, isIndexBehind)
+		o.observeNetworkProgress(network)
 	}
 	if network.CertifiedHeight > o.previous.CertifiedHeight {
 		o.previous = network
@@ -168,15 +180,33 @@ func (o *rejoinObserver) recordFirstTime(delayMs *int64, condition bool) bool {
 	return isFirst
 }
 
-// observeNetworkProgress counts what the network achieves during the catch-up.
-func (o *rejoinObserver) observeNetworkProgress(network networkView, isIndexBehind bool) {
+// readTerms returns the terms in the validator's log, which unlike its status misses no short one.
+// It reads nothing before the validator has proposed a block, or after it has resigned.
+func (o *rejoinObserver) readTerms(network networkView) (termLog, error) {
+	if network.rejoining.ProposedHeight <= o.initial.OrderedHeight || o.figures.LeadMs > 0 && o.earlyTerm == 0 {
+		return nil, nil
+	}
+	log, err := os.ReadFile(o.validator.Spec.LogPath)
+	return parseTermLog(log), err
+}
+
+// countNeededBlocks needs no answer from the validator, which a replay may keep too busy for a short outage of the others.
+func (o *rejoinObserver) countNeededBlocks(network networkView) {
 	quorumSize := (network.ValidatorCount+o.Schedule.getFaultLimit())/2 + 1
 	isNeeded := func(view networkView) bool {
 		return view.rejoining.VotedHeight > o.initial.OrderedHeight && view.rejoining.Connected && view.ValidatorPeerCount+1 == quorumSize
 	}
-	if isIndexBehind && isNeeded(o.previous) && isNeeded(network) {
-		o.addEvidence(neededBlockCount, max(0, int(network.CertifiedHeight)-int(o.previous.CertifiedHeight)))
+	if network.CertifiedHeight <= o.lastSample.CertifiedHeight {
+		return
 	}
+	if isNeeded(o.lastSample) && isNeeded(network) {
+		o.unconfirmedNeededCount += int(network.CertifiedHeight - o.lastSample.CertifiedHeight)
+	}
+	o.lastSample = network
+}
+
+// observeNetworkProgress counts what the network achieves during the catch-up.
+func (o *rejoinObserver) observeNetworkProgress(network networkView) {
 	if network.Pin.ReorgCount > o.afterReorg.Pin.ReorgCount {
 		o.addEvidence(reorgEventCount, int(network.Pin.ReorgCount-o.afterReorg.Pin.ReorgCount))
 		o.afterReorg = network
