@@ -98,9 +98,10 @@ func (r *roleRun) killRole(role string, offset time.Duration) {
 }
 
 func TestBenchmarkMergesSeparateRolesAndResumesAKilledHost(t *testing.T) {
-	// The restarted validator refuses its stock clients until it has caught up. They must retry, to get every receipt.
-	run := startRoleRun(t, "--durable-dir", t.TempDir(), "--discard-dataset", "--set", "load.clients.retry_refused=true",
-		"--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}}",
+	// The restarted and the paused validator may refuse their stock clients until they have caught up, so those retry.
+	// A refusal by another validator abandons its transaction, which fails the test.
+	run := startRoleRun(t, "--durable-dir", t.TempDir(), "--discard-dataset", "--set", "load.clients.retry_refused=true", "--set", `load.clients.retry_group="faulted"`,
+		"--set", "groups={paused={from=2,count=1}, killed={from=3,count=1}, faulted={from=2,count=2}}",
 		"--set", `fault=[{kind="manual",group="killed",at="2s",duration="8s"}, {kind="pause",group="paused",at="15s",duration="3s"}]`)
 	run.killRole("validator-3", 3*time.Second)
 	time.Sleep(time.Until(run.start.Add(9 * time.Second)))

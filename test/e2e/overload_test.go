@@ -35,6 +35,12 @@ func runOverload(t *testing.T, arguments ...string) report.Report {
 	return result
 }
 
+// runSmallOverload offers 750 tx/s to a network whose genesis has limit, an assignment of a dataset key.
+func runSmallOverload(t *testing.T, limit string) report.Report {
+	return runOverload(t, "--set", "rate_scale=0.125", "--set",
+		"dataset={unspent_outputs=2500, accounts=6000, deposits=5000, max_position_deposits=1, claimable_deposits=500, "+limit+"}")
+}
+
 func requireOverloadError(t *testing.T, result report.Report) {
 	require.Contains(t, strings.Join(slices.Collect(maps.Keys(result.ErrorCounts)), "\n"), "transaction pool is overloaded")
 }
@@ -42,18 +48,19 @@ func requireOverloadError(t *testing.T, result report.Report) {
 func TestOverloadIsRefusedExplicitlyAndEveryTransactionIsAnswered(t *testing.T) {
 	t.Parallel()
 	// The block gas limit admits about 3,500 transactions of this mix, so a block interval of 2 s caps the network
-	// below a third of the scheduled rate. On a slow machine the generator is late, and may offer less than that cap.
+	// below a third of the scheduled rate. A generator that is late may offer less than that cap. The same overload
+	// must then be refused at an eighth of both the rate and the gas limit.
 	t.Run("gas limit", func(t *testing.T) {
 		runBenchmarkInParallel(t)
 		result := runOverload(t, "--set", "dataset={unspent_outputs=20000, accounts=35000, deposits=30000, max_position_deposits=1, claimable_deposits=3000}")
-		if result.Generators[0].SendLagMaxMs <= maxOverloadSendLagMs {
-			requireOverloadError(t, result)
+		if result.Generators[0].SendLagMaxMs > maxOverloadSendLagMs {
+			result = runSmallOverload(t, "block_gas=150_000_000")
 		}
+		requireOverloadError(t, result)
 	})
 	// This work rate admits about 150 tx/s of the scheduled 750, which a generator exceeds on a fraction of a core.
 	t.Run("work budget", func(t *testing.T) {
 		runInParallel(t)
-		requireOverloadError(t, runOverload(t, "--set", "rate_scale=0.125", "--set",
-			"dataset={unspent_outputs=2500, accounts=6000, deposits=5000, max_position_deposits=1, claimable_deposits=500, total_work_per_ms=4000}"))
+		requireOverloadError(t, runSmallOverload(t, "total_work_per_ms=4000"))
 	})
 }

@@ -67,7 +67,7 @@ func (d *Dataset) buildFiles(ctx context.Context, logger *slog.Logger, onHistory
 			genesis.Timestamp = protocol.Timestamp(genesisTime.UnixMilli())
 			genesis.SetLimits(protocol.BlockLimits{
 				BlockIntervalMilliseconds: uint64(d.Config.BlockInterval.Milliseconds()), WindowMilliseconds: uint64(d.Config.Window.Milliseconds()),
-				TotalWorkRate: d.Config.TotalWorkRate, SerialWorkRate: d.Config.SerialWorkRate,
+				TotalWorkRate: d.Config.TotalWorkRate, SerialWorkRate: d.Config.SerialWorkRate, Gas: d.Config.BlockGas,
 			})
 			d.HasEpochInterval = true
 			if err := d.writeEmptyGeneses(*genesis, history); err != nil {

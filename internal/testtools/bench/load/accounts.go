@@ -74,6 +74,12 @@ func (p *Plan) getHome(a arrival) (regionIndex, nodeIndex int) {
 	return regionIndex, entries[a.stage.entries[:len(entries)].selectIndex(uniform)]
 }
 
+// retriesRefused reports whether the sender of a resends every refused transaction.
+func (p *Plan) retriesRefused(a arrival) bool {
+	_, home := p.getHome(a)
+	return a.stage.Clients.RetryRefused && slices.Contains(a.stage.retryGroup, home)
+}
+
 // selectGenerator returns the generator that sends for account. If there is one for each region,
 // generator i sends only for region i modulo the region count.
 func (p *Plan) selectGenerator(account, generatorCount int) int {

@@ -41,7 +41,8 @@ type stage struct {
 	entryGroup    []int
 	regionEntries [][]int
 	// entries has a weight for each element of entryGroup. A region uses a prefix.
-	entries distribution
+	entries    distribution
+	retryGroup []int
 
 	auditedPositions, watchlists, keySources, unspentKeys, spentKeys distribution
 	// The mean numbers of queries in an audit. The single queries are among those from calldata.
@@ -70,7 +71,11 @@ func NewPlan(s *scenario.Scenario, data *dataset.Dataset) (*Plan, error) {
 			if err != nil {
 				return nil, err
 			}
-			added := &stage{Stage: stageSource, stream: next, entryGroup: entryGroup, regionEntries: splitEntryGroup(entryGroup, regions)}
+			retryGroup, err := s.ListMembers(stageSource.Clients.RetryGroup)
+			if err != nil {
+				return nil, err
+			}
+			added := &stage{Stage: stageSource, stream: next, entryGroup: entryGroup, retryGroup: retryGroup, regionEntries: splitEntryGroup(entryGroup, regions)}
 			if err := plan.completeStage(added, zipfs); err != nil {
 				return nil, fmt.Errorf("stream %q: %w", source.Name, err)
 			}

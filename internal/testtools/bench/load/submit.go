@@ -109,7 +109,7 @@ func (s *submission) handleFailure(err error, mayBeAccepted bool) bool {
 	sample.recordFailure(err, s.wasAccepted)
 	// A node's overload refusal fails the sample, but only the client decides whether to try another node.
 	clients := r.stage.Clients
-	isAbandonable := sample.IsRefused && (isHeldBack || clients.DropRefused || !client.IsOverloaded(err)) && !s.wasAccepted && !clients.RetryRefused
+	isAbandonable := sample.IsRefused && (isHeldBack || clients.DropRefused || !client.IsOverloaded(err)) && !s.wasAccepted && !s.Plan.retriesRefused(r.arrival)
 	sample.IsAbandoned = r.operation == Invalid || isAbandonable && s.nonces.releaseNonce(r.sender, s.versions[0].Nonce(), clients.DropRefused)
 	if !sample.IsAbandoned && !isHeldBack {
 		sample.AttemptCount++

@@ -49,6 +49,8 @@ type Clients struct {
 	Failover bool `toml:"failover"`
 	// RetryRefused resends every refused transaction, not only those that a later nonce waits for.
 	RetryRefused bool `toml:"retry_refused"`
+	// RetryGroup limits RetryRefused to the accounts whose entry validator is a member.
+	RetryGroup string `toml:"retry_group"`
 	// DropRefused sends as a bot does: no transaction is held back, and a refused one is not resent. The
 	// sender's next transaction takes its nonce.
 	DropRefused bool `toml:"drop_refused"`
@@ -185,7 +187,7 @@ func newDefaultLoad() Load {
 		Rate: 500,
 		Mix:  Mix{CheckCollateral: 30, Borrow: 25, Repay: 20, Claim: 10, Transfer: 10, Audit: 4, Liquidate: 0.8, SetPrice: 0.2},
 		Clients: Clients{
-			AccountSkew: 1, EntryGroup: AllGroup, Failover: true, LatencyRouting: true, Hedging: true,
+			AccountSkew: 1, EntryGroup: AllGroup, RetryGroup: nodeGroup, Failover: true, LatencyRouting: true, Hedging: true,
 		},
 		Fees:       Fees{Policy: SuggestedFees, TipGwei: 1, StepGwei: 0.001, PriorityFactor: 100},
 		Operations: Operations{LiveClaimShare: 0.3, PriceFactor: 1, LiquidatorCount: 1},

@@ -86,6 +86,7 @@ type Dataset struct {
 	Window         Duration `toml:"window"`
 	TotalWorkRate  uint64   `toml:"total_work_per_ms"`
 	SerialWorkRate uint64   `toml:"serial_work_per_ms"`
+	BlockGas       uint64   `toml:"block_gas"`
 }
 
 // External holds the simulator's settings at the start.

@@ -124,6 +124,9 @@ func (s *Scenario) validateLoad(load *Load, keyCount int) error {
 	if _, err := s.ListMembers(clients.EntryGroup); err != nil {
 		return fmt.Errorf("load.clients.entry_group: %w", err)
 	}
+	if _, err := s.ListMembers(clients.RetryGroup); err != nil {
+		return fmt.Errorf("load.clients.retry_group: %w", err)
+	}
 	if load.Mix.Plain > 0 && s.Dataset.WatchlistCount == 0 {
 		return fmt.Errorf("load.mix.plain is %v, but dataset.watchlists is 0", load.Mix.Plain)
 	}
