@@ -25,5 +25,5 @@ func TestFalseClaimOfSaturationFillsNoBlockBelowTwoFifthsOfTheRates(t *testing.T
 		}
 	}
 	require.LessOrEqual(t, fullCount, blockCount/2)
-	knownbug.ExpectFailure(t, "full blocks", func(t testing.TB) { require.LessOrEqual(t, fullCount, 1, "full blocks, of which the first has an empty budget") })
+	knownbug.ExpectFailure(t, "full blocks", func(t testing.TB) { require.Zero(t, fullCount, "full blocks") })
 }
