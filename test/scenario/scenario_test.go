@@ -122,7 +122,7 @@ func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 func TestScenarioLieContinuesUntilItHasItsEvidence(t *testing.T) {
 	const lie = `{kind="lie", at="%s", duration="2s", group="faulty", leaders=1, name="%s", lies=["%[2]s"], min={%[2]s=%d}}`
 	runScenario(t, "split", 4, "warm_up=1s", "duration=36s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
-		"fault=["+fmt.Sprintf(lie, "1s", "unknown_pin", 3)+","+fmt.Sprintf(lie, "4s", "backward_pin", 1)+"]")
+		"fault=["+fmt.Sprintf(lie, "1s", "unknown_pin", 3)+","+fmt.Sprintf(lie, "5s", "backward_pin", 1)+"]")
 }
 
 func TestScenarioCatchUpByEachRouteFromEveryDiskState(t *testing.T) {
