@@ -21,6 +21,8 @@ import (
 // maxCurrentLagBlocks is a node's own limit of 32 blocks, plus a margin for the delay of a poll.
 const maxCurrentLagBlocks = 48
 
+const interruptPollInterval = pollInterval / 10
+
 // Rejoin holds the figures of one validator's catch-up. Times count from the start of its process,
 // and are 0 for an event that was not seen.
 type Rejoin struct {
@@ -86,8 +88,8 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 	}
 	o.addEvidence(missedBlockCount, o.figures.MissedExternalBlocks)
 	defer o.updateObservation(func(observation *Observation) { observation.Rejoins = append(observation.Rejoins, o.figures) })
-	for (o.figures.VoteMs == 0 || o.figures.AnswerMs == 0) && concurrency.Sleep(ctx, pollInterval) {
-		if err := cmp.Or(o.validator.CheckRunning(), o.pollOnce(ctx)); err != nil {
+	for (o.figures.VoteMs == 0 || o.figures.AnswerMs == 0) && ctx.Err() == nil {
+		if err := cmp.Or(o.waitForNextPoll(ctx), o.validator.CheckRunning(), o.pollOnce(ctx)); err != nil {
 			return err
 		}
 	}
@@ -228,6 +230,19 @@ func (o *rejoinObserver) sendQuery(ctx context.Context, network networkView) {
 	o.recordFirstTime(&o.figures.AnswerMs, err == nil)
 }
 
+// waitForNextPoll meanwhile watches for the time of an interruption, because a download may last only a few polls.
+func (o *rejoinObserver) waitForNextPoll(ctx context.Context) error {
+	for end := time.Now().Add(pollInterval); time.Now().Before(end) && concurrency.Sleep(ctx, interruptPollInterval); {
+		if !o.keys.Interrupt || o.isInterrupted || o.started == nil {
+			continue
+		}
+		if own, err := o.getStatus(ctx, o.validator.Index); err == nil && o.isInterruptDue(own) {
+			return o.interruptCatchUp(ctx, own.Sync)
+		}
+	}
+	return nil
+}
+
 func (o *rejoinObserver) isInterruptDue(own pinapi.NodeStatus) bool {
 	if own.Sync.Stage == pinapi.StageSnapshotDownload {
 		return own.Sync.Done > own.Sync.Total/4
@@ -236,7 +251,7 @@ func (o *rejoinObserver) isInterruptDue(own pinapi.NodeStatus) bool {
 }
 
 func (o *rejoinObserver) interruptCatchUp(ctx context.Context, interrupted pinapi.SyncStatus) error {
-	o.isInterrupted = true
+	o.isInterrupted, o.figures.SnapshotHeight = true, max(o.figures.SnapshotHeight, interrupted.SnapshotHeight)
 	start := record.Now()
 	o.validator.Process().Kill()
 	previousLog, err := os.ReadFile(o.validator.Spec.LogPath)
