@@ -16,7 +16,9 @@ Counting only the size would be simpler. It was not built, because the simulator
 
 **What remains.** The wallets keep blocks full for as long as their admitted work lasts, and pay for it. The turn list then gives a busy key what it gives one wallet: that key got 19 to 99 receipts a second of 200 in the last 45 s.
 
-**Cost.** The leader may pool more costly transactions than it can execute soon.
+**Cost.** The leader may pool more costly transactions than it can execute soon. Light senders also lose a little of their lead over bots.
+Of 333 random seeds, 13 violated a property before all fixes of the pool, and 18 after. Three of the five (7, 48 and 195) pass with the old weight of a backlog, and miss their bounds by 2 to 4 points. Seeds 86 and 314 fail either way.
+Weights of 30 to 100 ms saved one or two of the three. A weight of 100 ms that also counts the next transaction saved all three. Each such weight would let wallets with cheaper transactions starve a busy key again, so the smallest stays.
 
 **Tests.** The simulated case "many costly wallets outbid everyone", `TestCostlySubmissionsDoNotUseUpTheForwardingLimit` and `TestBusyKeyKeepsItsTurnsBesideWalletsWithFewCostlyTransactions`.
 
