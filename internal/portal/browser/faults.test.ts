@@ -309,16 +309,16 @@ it("gets a receipt that the first node withholds from the second", { timeout: wa
 });
 
 it("recovers from false outputs once the node is honest again", { timeout: waitTimeoutMs }, async () => {
-  let lieCount = 0;
+  const output = { txid: keccak256("0x"), vout: 0, value: 1 };
+  // The page has handled each of them once it asks again.
+  const falseOutputs = [{ ...output, value: 0.5 }, { ...output, vout: -1 }, { ...output, txid: output.txid.slice(0, 60) }, null];
   liar.lie = async (call, askNode) => {
-    if (call.method !== "pin_listOutputs") return;
+    const falseOutput = call.method === "pin_listOutputs" && falseOutputs.shift();
+    if (!falseOutput) return;
     const result = (await askNode(call)).result as { outputs: object[] };
-    const output = { txid: keccak256("0x"), vout: 0, value: 1 };
-    result.outputs.push({ ...output, txid: output.txid.slice(0, 60) }, { ...output, vout: -1 }, { ...output, value: 0.5 });
-    lieCount++;
-    return { result };
+    return { result: { ...result, outputs: [...result.outputs, falseOutput] } };
   };
-  await waitUntil(() => lieCount > 1);
+  await waitUntil(() => falseOutputs.length === 0);
   liar.lie = undefined;
   await page.reload();
   await waitForFigure(page, "Collateral", "1 BTC");
