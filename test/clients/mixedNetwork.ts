@@ -105,15 +105,15 @@ export async function startMixedNetwork() {
   startNodes();
   await waitForNodes();
 
-  let [isPaused, isStopped] = [false, false];
-  void (async () => {
-    while (!isStopped) {
+  let [isPaused, isSlow] = [false, false];
+  const slowDownValidator = async () => {
+    while (isSlow) {
       nodeProcesses[2].kill("SIGSTOP");
       await setTimeout(slowCycleMs[0]);
       if (!isPaused) nodeProcesses[2].kill("SIGCONT");
       await setTimeout(slowCycleMs[1]);
     }
-  })();
+  };
   return {
     nodes,
     runCommand: devnet.runCommand,
@@ -126,6 +126,11 @@ export async function startMixedNetwork() {
     setPaused: (shouldPause: boolean) => {
       isPaused = shouldPause;
       nodeProcesses.forEach((child) => child.kill(shouldPause ? "SIGSTOP" : "SIGCONT"));
+    },
+    /** The slow validator is an ordinary one until this is set. */
+    setSlow: (shouldBeSlow: boolean) => {
+      isSlow = shouldBeSlow;
+      void slowDownValidator();
     },
     killNodes: () => killChildren(nodeProcesses),
     startNodes,
@@ -140,7 +145,7 @@ export async function startMixedNetwork() {
         }
       }),
     stop: async () => {
-      isStopped = true;
+      isSlow = false;
       await killChildren([...children]);
       await devnet.stop();
     },

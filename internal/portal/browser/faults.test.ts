@@ -100,6 +100,8 @@ await waitUntil(() =>
     .then(() => false, isPruned),
 );
 
+network.setSlow(true);
+
 /** Each starts its fault, and returns the function that ends it after the sends have begun. */
 const faults: Record<string, () => () => Promise<void> | void> = {
   "no fault": () => () => undefined,
@@ -173,6 +175,7 @@ for (const [fault, startFault] of Object.entries(faults)) {
       }),
     );
 
+    const sentCounts = rows.map(({ wallet }) => wallet.sentCount);
     const endFault = startFault();
     releaseWallets();
     const recovery = Promise.resolve(endFault())
@@ -186,10 +189,13 @@ for (const [fault, startFault] of Object.entries(faults)) {
         const { blockHash } = await retryRead(() => reference.getTransactionReceipt({ hash: keccak256(serializedTransaction) }));
         assert.equal(reported, blockHash, name);
       }),
-      ...rows.map(async ({ kind, page, address }, index) => {
+      ...rows.map(async ({ kind, page, wallet, address }, index) => {
         const text = await followPage(page, recovery);
         const hasExecuted = (await readDebt(address)) === debts[index] + 1000;
-        assert.match(text, hasExecuted ? /^Loan complete/ : /^Loan canceled/, `the portal at the ${kind}`);
+        // If the loan's nonce went to a cancellation whose reply was lost, the page cannot prove that the loan did not use it.
+        const cancellationCount = wallet.sentCount - sentCounts[index];
+        const failurePattern = cancellationCount > 1 ? /^Loan( canceled|: outcome not verified)/ : /^Loan canceled/;
+        assert.match(text, hasExecuted ? /^Loan complete/ : failurePattern, `the portal at the ${kind}`);
         test.diagnostic(`the portal at the ${kind}: ${text.split("\n")[0]}`);
       }),
     ]);
@@ -198,6 +204,8 @@ for (const [fault, startFault] of Object.entries(faults)) {
 
 it("lets the waits of ethers and viem report a replacement at the pruning node", { timeout: waitTimeoutMs }, async (test) => {
   await Promise.all(rows.map(({ page }) => page.close()));
+  network.setSlow(false);
+  await network.waitForNodes();
   const provider = new JsonRpcProvider(pruningUrl, undefined, { pollingInterval });
   test.after(() => provider.destroy());
   const wallet = new Wallet(await createFundedKey(), provider);

@@ -1,7 +1,10 @@
+import { isRetryable } from "@pinchain/sdk";
 import type { Page } from "playwright-core";
 import { type BaseError, createWalletClient, type Hex, http, numberToHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { localhost } from "viem/chains";
+
+import { waitUntil } from "../../../test/clients/wait.js";
 
 interface Request {
   method: string;
@@ -68,8 +71,11 @@ export class TestWallet {
         const client = createWalletClient({ account: this.account, transport });
         this.sentCount++;
         try {
-          // Like most wallets, it chooses the nonce and the fees itself.
-          const request = await client.prepareTransactionRequest({ chain: localhost, to, data, gas: BigInt(gas) });
+          // Like most wallets, it chooses the nonce and the fees itself. Only its broadcast is meant to fail at a node that is syncing.
+          const prepareRequest = () => client.prepareTransactionRequest({ chain: localhost, to, data, gas: BigInt(gas) });
+          const request = await waitUntil(() =>
+            prepareRequest().catch((error: Error) => (isRetryable(error) ? null : Promise.reject(error))),
+          );
           const serializedTransaction = await client.signTransaction(request);
           await this.beforeBroadcast?.();
           return {
