@@ -51,7 +51,8 @@ func (c Config) BuildObserverConfig(network *protocol.Network, logger *slog.Logg
 		Params: network.ExternalParams, SpentWindow: network.External.SpentWindow, GenesisPin: network.External.Pin(),
 		Directory: c.GetExternalDirectory(), Archive: c.External.Archive, RetainsPinnedBodies: c.Sync.RetainedBlocks == 0,
 		IndexDirectory: c.getIndexDirectory(), IndexCacheBytes: uint64(c.Cache.IndexMiB) << 20, KeepsUndoLog: true,
-		Peers: c.External.Peers, Name: c.Name, Logger: logger,
+		SpareBodyCount: observer.DefaultSpareBodyCount,
+		Peers:          c.External.Peers, Name: c.Name, Logger: logger,
 	}
 }
 

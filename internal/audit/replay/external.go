@@ -31,6 +31,7 @@ func openExternalChain(config Config, scratch node.Config, network *protocol.Net
 	observerConfig := scratch.BuildObserverConfig(network, config.Logger)
 	observerConfig.Name, observerConfig.ReplayDirectory = observerName, config.Node.GetExternalDirectory()
 	observerConfig.Archive, observerConfig.RetainsPinnedBodies, observerConfig.KeepsUndoLog = false, false, false // The scratch store is never replayed.
+	observerConfig.SpareBodyCount = 0
 	observerConfig.FetchFromValidators = func(context.Context, chainhash.Hash) ([]byte, error) {
 		return nil, errkind.Unavailablef("a replay connects to no validator")
 	}

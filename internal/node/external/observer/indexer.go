@@ -170,7 +170,7 @@ func (x *indexer) pruneBodies() error {
 	if x.config.Archive {
 		return nil
 	}
-	horizon := x.findRequiredHorizon(x.executedPin)
+	horizon := x.findPruneHorizon(x.executedPin)
 	for _, node := range headertree.ListPath(headertree.FindFork(x.pruneHorizon, horizon), horizon) {
 		if err := x.store.DeleteBody(node.Hash()); err != nil {
 			return err

@@ -72,6 +72,8 @@ type Config struct {
 	// depth can orphan a pinned body, which a replay then needs and external peers no longer serve.
 	// The index then also keeps the undo log from GenesisPin on.
 	RetainsPinnedBodies bool
+	// SpareBodyCount is the number of older pinned bodies that are kept for peers that are behind. A missing one is not fetched.
+	SpareBodyCount bitcoin.Height
 	// KeepsUndoLog keeps that log also without RetainsPinnedBodies, down to the height of SetFirstRetainedPin.
 	KeepsUndoLog bool
 	// Archive disables the pruning of bodies.
@@ -125,6 +127,8 @@ type Observer struct {
 	pinned    pinnedBodies
 	// givenUpBodies is the argument of SetGivenUpBodies.
 	givenUpBodies watch.Value[gaps.Set]
+	// exportedPins maps each unreleased result of ExportIndex to its pin.
+	exportedPins sync.Map
 
 	tip           watch.Value[*headertree.Node]
 	tipChangeTime watch.Value[time.Time]

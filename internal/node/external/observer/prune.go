@@ -8,6 +8,9 @@ import (
 	"github.com/pinchain/pinchain/internal/node/external/outputindex"
 )
 
+// DefaultSpareBodyCount is the distance below the executed pin at which the index can still export a snapshot.
+const DefaultSpareBodyCount = 256
+
 // findWindowStart returns the ancestor of pin that precedes its spent window and its unflushed blocks.
 func (o *Observer) findWindowStart(pin *headertree.Node) *headertree.Node {
 	return pin.Ancestor(pin.Height() - min(pin.Height(), bitcoin.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
@@ -19,6 +22,17 @@ func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
 		return pin.Ancestor(0)
 	}
 	return o.findWindowStart(pin)
+}
+
+// findPruneHorizon returns the highest ancestor of executedPin whose body this node deletes. A peer that installs a snapshot
+// needs the spent window of that snapshot's pin to name spenders, and may find those bodies nowhere else.
+func (o *Observer) findPruneHorizon(executedPin *headertree.Node) *headertree.Node {
+	height := executedPin.Height()
+	for _, pin := range o.exportedPins.Range {
+		height = min(height, pin.(*headertree.Node).Height())
+	}
+	horizon := o.findRequiredHorizon(executedPin.Ancestor(height))
+	return horizon.Ancestor(horizon.Height() - min(horizon.Height(), o.config.SpareBodyCount))
 }
 
 // SetFirstRetainedPin takes the pin height of the first local block that is not pruned. A reorg that forks below it may rebuild the index.

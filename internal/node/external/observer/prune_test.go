@@ -55,3 +55,28 @@ func TestPruneForkBodiesDeletesOnlyOldForksThatWereNeverPinned(t *testing.T) {
 		})
 	}
 }
+
+func TestPruningKeepsSpareBodiesAndTheWindowOfAnExportedPin(t *testing.T) {
+	const spareCount = 5
+	h := newHarness(t, 1)
+	h.nextConfig.SpareBodyCount = spareCount
+	h.startObserver()
+	exported := h.chain.MineEmptyBlocks(h.base, 2*testSpentWindow)
+	requireHorizon := func(pin, windowEnd *bitcointest.Block) {
+		h.advanceTip(pin)
+		h.SetExecutedPin(pin.Ref.Hash)
+		// The indexer applies the pin before it connects a later block.
+		h.advanceTip(h.chain.MineBlock(pin))
+		height := windowEnd.Ref.Height - testSpentWindow - spareCount
+		h.waitUntil("the bodies are pruned", func() bool { return !h.holdsBody(pin.Ancestor(height)) })
+		require.True(t, h.holdsBody(pin.Ancestor(height+1)))
+	}
+	requireHorizon(exported, exported)
+	exporter, err := h.ExportIndex(exported.Ref.Hash)
+	require.NoError(t, err)
+	later := h.chain.MineEmptyBlocks(exported, 20)
+	requireHorizon(later, exported)
+	exporter.Release()
+	last := h.chain.MineEmptyBlocks(later, 2)
+	requireHorizon(last, last)
+}

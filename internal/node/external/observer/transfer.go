@@ -8,12 +8,19 @@ import (
 )
 
 // ExportIndex returns the canonical records of the index at pinHash. It fails as GetView does.
+// The bodies of the spent window of that pin are kept until the release of the result.
 func (o *Observer) ExportIndex(pinHash chainhash.Hash) (*outputindex.Exporter, error) {
 	pin, err := o.getPinHeader(pinHash)
 	if err != nil {
 		return nil, err
 	}
-	return o.index.NewExporter(pin)
+	exporter, err := o.index.NewExporter(pin)
+	if err != nil {
+		return nil, err
+	}
+	o.exportedPins.Store(exporter, pin)
+	exporter.OnRelease = func() { o.exportedPins.Delete(exporter) }
+	return exporter, nil
 }
 
 // ScanOutputs visits the records of ExportIndex whose id starts with firstByte. visit must not retain its argument.

@@ -20,6 +20,9 @@ const RangeCount = 256
 // spent window alone. An Exporter is safe for concurrent use, and blocks no reader or writer, but
 // replaced tables occupy the disk until Release.
 type Exporter struct {
+	// OnRelease, if set, is called by Release.
+	OnRelease func()
+
 	reader      *reader
 	floorHeight bitcoin.Height
 }
@@ -38,7 +41,11 @@ func (x *Index) NewExporter(pin *headertree.Node) (*Exporter, error) {
 }
 
 // Release frees the exporter. Call it exactly once.
-func (e *Exporter) Release() { e.reader.release() }
+func (e *Exporter) Release() {
+	if e.reader.release(); e.OnRelease != nil {
+		e.OnRelease()
+	}
+}
 
 // ScanRange calls visit for each canonical record in ids, in ascending order of
 // recordstore.CompareRecords, until visit returns an error. visit must not retain its argument.

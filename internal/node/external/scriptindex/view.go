@@ -17,6 +17,8 @@ import (
 const (
 	// bodyPollInterval is how often an execution view checks for a body that it waits for.
 	bodyPollInterval = 50 * time.Millisecond
+	// bodyWarningInterval is how often such a wait is logged.
+	bodyWarningInterval = 30 * time.Second
 	// maxRepairCount bounds the repairs for one query. Damage that recurs indicates failing hardware.
 	maxRepairCount = 2
 )
@@ -138,10 +140,14 @@ func (v *view) findSpender(block *headertree.Node, id bitcoin.OutputID) (bitcoin
 		spender, err := v.index.spenders.readSpender(v.ctx, block, id)
 		return spender, v.index.classifyMissingBlock(block, err)
 	}
-	for {
+	for warningTime := time.Now(); ; {
 		spender, err := v.index.spenders.findSpender(block, id)
 		if !errors.Is(err, errkind.ErrUnavailable) {
 			return spender, err
+		}
+		if time.Since(warningTime) >= bodyWarningInterval {
+			v.index.config.Logger.Warn("execution waits for an external block that no peer delivers: add an unpruned node to external.peers", "block", block.Ref())
+			warningTime = time.Now()
 		}
 		if v.index.config.RequestBlock(block); !concurrency.Sleep(v.ctx, bodyPollInterval) {
 			return bitcoin.Spender{}, v.ctx.Err()
