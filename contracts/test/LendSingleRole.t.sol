@@ -44,6 +44,8 @@ contract LendSingleRoleTest is LendEnvironment {
     }
 
     function testMigrationFeeIsWithinTheFeeRateBounds() external {
+        _requireSuccess(OPERATOR, abi.encodeCall(administration.setFeeRate, (200)));
+        _requireSuccess(FEEDER, abi.encodeCall(administration.setFeeRate, (200)));
         // The anchor, and 144 virtual bytes at the default bound of 200 satoshis.
         uint56 maxFeeValue = 240 + 144 * 200;
         bytes memory input = abi.encodeCall(custody.migrateDeposit, (_outputId, maxFeeValue + 1));

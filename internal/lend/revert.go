@@ -102,7 +102,7 @@ var reasonTemplates = map[string]string{
 	"InsufficientLiquidity":            "$amount exceeds the pool's balance of $poolBalance",
 	"InvalidCustodianKey":              "the custodian key is neither a compressed public key nor the script of two valid quorums",
 	"InvalidMerkleProof":               "the pinned block at that height does not contain the transaction",
-	"InvalidMigrationFee":              "the fee of $feeValue must be at most $maxValue, by the limits of a tenth of the deposit and of --fee-rate-bounds",
+	"InvalidMigrationFee":              "the fee of $feeValue must be at most $maxValue, by the limits of a tenth of the deposit, of --fee-rate-bounds, and of twice the contract's fee rate unless another account has paused",
 	"InvalidParameter":                 "$name is zero, out of range or inconsistent with the other parameters",
 	"InvalidPayeeScript":               "the payee script of $length bytes is not P2PKH, P2SH, P2WPKH, P2WSH or P2TR",
 	"KeyRetired":                       "custodian key version $keyVersion is retired, and its addresses are no longer credited",

@@ -291,6 +291,23 @@ func TestMigrationPaysAtLeastTheLowestFeeRate(t *testing.T) {
 	f.requireSuccess(f.admin.MigrateDeposit(ctx, f.depositID, minFee))
 }
 
+func TestAdminAloneChargesAMigrationAtMostTwiceTheFeedsFeeRate(t *testing.T) {
+	f, ctx := newRolesFixture(t), t.Context()
+	otherID := f.creditDeposits(coin).getID(0)
+	f.executeAfterDelay(func() (*types.Receipt, error) { return f.admin.AddCustodianKey(ctx, lendtest.DeriveKeys(1).Set) })
+	f.executeAfterDelay(func() (*types.Receipt, error) { return f.admin.GrantRole(ctx, lend.RolePauser, f.admin.Address()) })
+	migrate := func(id bitcoin.OutputID, feeRate uint64) (*types.Receipt, error) {
+		return f.admin.MigrateDeposit(ctx, id, f.scheme.Keys.ComputeMigrationFee(feeRate))
+	}
+	f.requireRevert("InvalidMigrationFee")(migrate(f.depositID, 11))
+	f.requireSuccess(f.admin.Pause(ctx))
+	f.requireRevert("InvalidMigrationFee")(migrate(f.depositID, 11))
+	f.requireSuccess(migrate(f.depositID, 10))
+	f.requireSuccess(f.admin.Unpause(ctx))
+	f.requireSuccess(f.guardian.Pause(ctx))
+	f.requireSuccess(migrate(otherID, 200))
+}
+
 func TestOwnerReleasesAnUnclaimedOutputDespiteARetiredKeyOrAPause(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	deposits := f.confirmPayment(coin, coin)

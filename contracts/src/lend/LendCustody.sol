@@ -20,6 +20,8 @@ import {PaymentEncoding} from "./PaymentEncoding.sol";
 /// and `_isSpendable` accepts whichever it is.
 contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
     bytes32 private constant ADMIN_ROLE = 0;
+    /// @dev The multiple of the feeders' fee rate that an admin alone can charge for a migration.
+    uint256 private constant MAX_FEE_RATE_FACTOR = 2;
 
     event DepositMigrated(address indexed account, bytes32 indexed outputId, bytes32 successorTxid, uint64 feeValue);
     event PayoutReissued(bytes32 indexed outputId);
@@ -80,10 +82,16 @@ contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
 
     function _requireMigrationFee(Deposit memory deposit, bytes memory successorScript, uint56 feeValue) private view {
         uint256 witnessSize = DepositKeys.getWitnessSize(_custodianKeys[deposit.keyVersion], true);
-        uint256 maxCost = PaymentEncoding.computeTransferCost(successorScript, _getMaxFeeRate(), witnessSize);
+        uint256 maxCost = PaymentEncoding.computeTransferCost(successorScript, _getMaxMigrationFeeRate(), witnessSize);
         uint64 maxValue = uint64(Math.min(deposit.value / 10, maxCost));
         require(feeValue <= maxValue, InvalidMigrationFee(feeValue, maxValue));
         uint64 minValue = uint64(PaymentEncoding.computeTransferCost(successorScript, _getMinFeeRate(), witnessSize));
         require(feeValue >= minValue, MigrationFeeTooLow(feeValue, minValue));
+    }
+
+    /// @dev The response to a theft needs a high rate at once. Another account's pause is the consent to that.
+    function _getMaxMigrationFeeRate() private view returns (uint256) {
+        if (_timelockDelay == 0 || (paused() && _pauser != msg.sender)) return _getMaxFeeRate();
+        return Math.min(_getMaxFeeRate(), MAX_FEE_RATE_FACTOR * _getFeeRate());
     }
 }

@@ -10,6 +10,6 @@
 
 **Elsewhere.** A revoked account's operations are canceled, so that they cannot return with the role. A stolen upgrader could lengthen the list of accounts without limit, and no longer can.
 
-**Cost.** Removing a stolen admin takes two keys. During a rotation, the thief can still charge each old deposit one fee at the top of the bounds, because the response to a theft needs an immediate migration at a high rate.
+**Cost.** Removing a stolen admin takes two keys. During a rotation, the thief can still charge each old deposit one fee at twice the feeds' rate. A higher rate, which the response to a theft needs, takes another account's pause.
 
-**Tests.** `TestStolenAdminThatRemovesTheGuardianWaitsASecondDelay`, `TestLongerTimelockAppliesToScheduledOperations`, `TestMigrationPaysAtLeastTheLowestFeeRate`, `TestStolenUpgraderCannotLengthenTheListOfAccounts`.
+**Tests.** `TestStolenAdminThatRemovesTheGuardianWaitsASecondDelay`, `TestLongerTimelockAppliesToScheduledOperations`, `TestMigrationPaysAtLeastTheLowestFeeRate`, `TestAdminAloneChargesAMigrationAtMostTwiceTheFeedsFeeRate`, `TestStolenUpgraderCannotLengthenTheListOfAccounts`.
