@@ -14,4 +14,7 @@
 
 **Left as it is.** `checkMostTerms` still repeats a term that ends for another cause. A stalled host and a missed lie both show as a timeout, so a rule that ignored timeouts would be weaker, and one that failed on them intermittent.
 
+**Starved runs.** Several tests shared 3 cores of a busy host, and a scenario's validators each used a fifth to a half of a core. `catchup` passed 2 of 3 runs; in the third the validator missed only 417 of the required 500 external blocks.
+`failover` ran once. Every fault had its evidence, but 2 transactions failed at the kill at 65 s, and the only refusals of the run were those of syncing validators. The costly leader lost its first term for the expected cause in 3 of 3 runs.
+
 **Tests.** `TestLieOfLeadersMayPostponeLaterOnesButNoOtherFault`, `TestScenarioLieContinuesUntilItHasItsEvidence` and `TestResignationIsFoundAlthoughLaterTermsHaveEnded`.
