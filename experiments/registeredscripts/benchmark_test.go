@@ -171,7 +171,7 @@ func (c *comparison) measureBlocks(blockCount int) {
 			c.outputs.WaitForFlush()
 		}))
 		registeredCost.addCost(measureCost(func() {
-			added, removed, err := c.outputs.ListChanges(context.Background(), context.Background(), c.tip, c.loadBlock)
+			added, removed, err := c.outputs.ListChanges(context.Background(), c.tip, c.loadBlock)
 			require.NoError(c, err)
 			c.registered.ApplyChanges(added, removed)
 		}))
