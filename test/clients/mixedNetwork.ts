@@ -26,8 +26,8 @@ const isRunning = (pid: number) => {
 };
 
 export async function startMixedNetwork() {
-  // Short blocks let a node pass the smallest retention, 512 blocks, early.
-  const devnet = await startDevnet("--block-interval", "30ms", "--outputs", "1000");
+  // With shorter blocks, the pruning node could delete a receipt before a slow client has read it.
+  const devnet = await startDevnet("--outputs", "1000");
   const cwd = join(devnet.workingDirectory, "devnet");
   const readDevnetFile = (name: string) => readFile(join(cwd, name), "utf8");
   const children = new Set<ChildProcess>();
@@ -88,32 +88,28 @@ export async function startMixedNetwork() {
     })
       .extend(publicActions)
       .extend(pinActions);
-  const waitForNodes = () =>
-    Promise.all(
-      nodes.map(({ url }) =>
-        waitUntil(() =>
-          connectClient(url)
-            .getBlockNumber({ cacheTime: 0 })
-            .catch(() => null),
-        ),
-      ),
+  const waitForNode = (url: string) =>
+    waitUntil(() =>
+      connectClient(url)
+        .getBlockNumber({ cacheTime: 0 })
+        .catch(() => null),
     );
   // The devnet keeps validator 3, which no fault touches, and which shows what the chain did.
   const replacedPids = devnet.validatorPids.slice(0, 3);
   replacedPids.forEach((pid) => process.kill(pid));
   await waitUntil(() => !replacedPids.some(isRunning));
   startNodes();
-  await waitForNodes();
+  await Promise.all(nodes.map(({ url }) => waitForNode(url)));
 
-  let [isPaused, isSlow] = [false, false];
-  const slowDownValidator = async () => {
-    while (isSlow) {
-      nodeProcesses[2].kill("SIGSTOP");
+  let [isPaused, isSlow, isStopped] = [false, false, false];
+  void (async () => {
+    while (!isStopped) {
+      if (isSlow) nodeProcesses[2].kill("SIGSTOP");
       await setTimeout(slowCycleMs[0]);
       if (!isPaused) nodeProcesses[2].kill("SIGCONT");
       await setTimeout(slowCycleMs[1]);
     }
-  };
+  })();
   return {
     nodes,
     runCommand: devnet.runCommand,
@@ -122,7 +118,7 @@ export async function startMixedNetwork() {
     referenceUrl: devnet.urls[3],
     /** A client of validator 3, with a funded account. */
     reference: connectClient(devnet.urls[3], `0x${(await readDevnetFile("accounts/0.key")).trim()}`),
-    waitForNodes,
+    waitForNode,
     setPaused: (shouldPause: boolean) => {
       isPaused = shouldPause;
       nodeProcesses.forEach((child) => child.kill(shouldPause ? "SIGSTOP" : "SIGCONT"));
@@ -130,7 +126,6 @@ export async function startMixedNetwork() {
     /** The slow validator is an ordinary one until this is set. */
     setSlow: (shouldBeSlow: boolean) => {
       isSlow = shouldBeSlow;
-      void slowDownValidator();
     },
     killNodes: () => killChildren(nodeProcesses),
     startNodes,
@@ -145,7 +140,7 @@ export async function startMixedNetwork() {
         }
       }),
     stop: async () => {
-      isSlow = false;
+      isStopped = true;
       await killChildren([...children]);
       await devnet.stop();
     },

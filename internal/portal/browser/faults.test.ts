@@ -1,8 +1,8 @@
 // Every client sends through every kind of node during each fault, and what it reports must be what the chain did.
-// The portal's own cases follow on the same network.
+// The portal's own cases run first, while the pruning node passes its retention.
 
 import assert from "node:assert/strict";
-import { after, it } from "node:test";
+import { after, describe, it } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { dolmenLendAbi, isPruned, lendActions, parseGenesis, parseOutpoint } from "@pinchain/sdk";
 import { JsonRpcProvider, Wallet } from "ethers";
@@ -73,34 +73,149 @@ async function openBorrowerPage(portalUrl: string) {
 }
 
 await network.runCommand("lend", "configure", "--max-pin-age", "1h");
-const liar = await startLyingProxy(network.referenceUrl);
-const [rows, borrower] = await Promise.all([
-  Promise.all(
-    network.nodes.map(async ({ kind, url }) => {
-      const proxy = await startFaultProxy(url);
-      after(proxy.stop);
-      const cells = [proxy.url, proxy.url.replace("http", "ws")].flatMap((proxyUrl) =>
-        Object.entries({ SDK: createSdkSender, viem: createViemSender, ethers: createEthersSender }).map(
-          async ([client, createSender]) => ({
-            name: `${client} over ${new URL(proxyUrl).protocol} at the ${kind}`,
-            createSender: () => createSender(proxyUrl, genesisText),
-            account: privateKeyToAccount(await createFundedKey()),
-          }),
-        ),
-      );
-      return { kind, proxy, ...(await openBorrowerPage(await network.startPortal(proxy.url))), cells: await Promise.all(cells) };
-    }),
-  ),
-  network.startPortal(liar.url).then(openBorrowerPage),
-]);
-const pruningUrl = network.nodes[1].url;
-await waitUntil(() =>
-  createPublicClient({ transport: http(pruningUrl) })
-    .getTransaction({ hash: zeroHash })
-    .then(() => false, isPruned),
+const rows = await Promise.all(
+  network.nodes.map(async ({ kind, url }) => {
+    const proxy = await startFaultProxy(url);
+    after(proxy.stop);
+    const cells = [proxy.url, proxy.url.replace("http", "ws")].flatMap((proxyUrl) =>
+      Object.entries({ SDK: createSdkSender, viem: createViemSender, ethers: createEthersSender }).map(
+        async ([client, createSender]) => ({
+          name: `${client} over ${new URL(proxyUrl).protocol} at the ${kind}`,
+          nodeUrl: url,
+          createSender: () => createSender(proxyUrl, genesisText),
+          account: privateKeyToAccount(await createFundedKey()),
+        }),
+      ),
+    );
+    return {
+      kind,
+      url,
+      proxy,
+      ...(await openBorrowerPage(await network.startPortal(proxy.url))),
+      cells: await Promise.all(cells),
+    };
+  }),
 );
+const pruningUrl = network.nodes[1].url;
 
-network.setSlow(true);
+describe("the portal with a faulty node", async () => {
+  const liar = await startLyingProxy(network.referenceUrl);
+  const { page, wallet, address } = await network.startPortal(liar.url).then(openBorrowerPage);
+  after(() => page.close());
+  const closeConnection = () => assert.fail("the node is down");
+
+  async function requireUnknownOutcome(target = page) {
+    await waitForElement(target, "#outcome", /Loan: outcome unknown/);
+    assert.equal(await target.locator('button[type="submit"]:enabled').count(), 0);
+  }
+
+  it(
+    "permits no second loan through a lost reply, an outage, a reload and a switch of accounts",
+    { timeout: waitTimeoutMs },
+    async () => {
+      await page.clock.install();
+      liar.lie = async (call, askNode) => {
+        if (call.method !== "eth_sendRawTransaction") return;
+        liar.lie = closeConnection;
+        await askNode(call);
+        closeConnection();
+      };
+      await submitAmount(page, "Borrow", "1000", /outcome unknown/, false);
+      await waitUntil(async () => (await readDebt(address)) === 1000);
+      await page.clock.fastForward("30:00");
+      await waitForElement(page, ".notice", /unreachable: no node of the portal answers\.$/);
+      await requireUnknownOutcome();
+      assert.equal(await page.getByLabel("Amount in DUSD").inputValue(), "");
+      await saveScreenshot(page, "outcome-unknown");
+
+      // The node now shows the position, but no evidence of the transaction.
+      liar.lie = ({ method }) => (method === "eth_getLogs" ? { result: [] } : undefined);
+      await page.reload();
+      await waitForFigure(page, "Debt", "1,000.0");
+      await requireUnknownOutcome();
+      const { account } = wallet;
+      await wallet.switchAccount(page);
+      await waitForElement(page, "main", "No deposit yet");
+      assert.equal(await page.innerText("#outcome"), "");
+      await wallet.switchAccount(page, account);
+      await waitForFigure(page, "Debt", "1,000.0");
+      await requireUnknownOutcome();
+
+      liar.lie = undefined;
+      await waitForOutcome(page, /Loan complete/);
+      assert.equal(await readDebt(address), 1000);
+    },
+  );
+
+  it("takes no receipt of an earlier transaction as a success", { timeout: waitTimeoutMs }, async () => {
+    let earlierHash: unknown;
+    liar.lie = async (call, askNode) => {
+      if (call.method === "eth_sendRawTransaction") return { result: (earlierHash ??= (await askNode(call)).result) };
+    };
+    await submitAmount(page, "Borrow", "500", /Loan complete/);
+    await submitAmount(page, "Borrow", "500", /Waiting for the receipt/, false);
+    await page.clock.fastForward("01:00");
+    await requireUnknownOutcome();
+    liar.lie = undefined;
+    await clickButton(page, "Cancel the transaction");
+    await waitForOutcome(page, /Loan canceled/);
+    assert.equal(await readDebt(address), 1500);
+  });
+
+  const withholdEvidence: Lie = ({ method }) => ({ pin_getReceiptProof: { result: null }, eth_getLogs: { result: [] } })[method];
+
+  it("does not call a loan canceled whose receipt the only node withholds", { timeout: waitTimeoutMs }, async () => {
+    let loanHash: unknown;
+    liar.lie = (call, askNode) =>
+      call.method === "pin_getReceiptProof" && call.params[0] !== (loanHash ??= call.params[0])
+        ? undefined
+        : withholdEvidence(call, askNode);
+    await submitAmount(page, "Borrow", "500", /Waiting for the receipt/, false);
+    await waitUntil(async () => loanHash && (await readDebt(address)) === 2000);
+    await page.clock.fastForward("01:00");
+    await clickButton(page, "Cancel the transaction");
+    await waitForElement(page, "#outcome", "outcome not verified");
+    await saveScreenshot(page, "outcome-not-verified");
+    await waitForOutcome(page, /may have executed/);
+  });
+
+  it("gets a receipt that the first node withholds from the second", { timeout: waitTimeoutMs }, async () => {
+    liar.lie = undefined;
+    await page.goto(await network.startPortal(liar.url, network.referenceUrl));
+    liar.lie = withholdEvidence;
+    await submitAmount(page, "Borrow", "500", /Loan complete/);
+  });
+
+  it("recovers from false outputs once the node is honest again", { timeout: waitTimeoutMs }, async () => {
+    const output = { txid: keccak256("0x"), vout: 0, value: 1 };
+    // The page has handled each of them once it asks again.
+    const falseOutputs = [
+      { ...output, value: 0.5 },
+      { ...output, vout: -1 },
+      { ...output, txid: output.txid.slice(0, 60) },
+      null,
+    ];
+    liar.lie = async (call, askNode) => {
+      const falseOutput = call.method === "pin_listOutputs" && falseOutputs.shift();
+      if (!falseOutput) return;
+      const result = (await askNode(call)).result as { outputs: object[] };
+      return { result: { ...result, outputs: [...result.outputs, falseOutput] } };
+    };
+    await waitUntil(() => falseOutputs.length === 0);
+    liar.lie = undefined;
+    await page.reload();
+    await waitForFigure(page, "Collateral", "1 BTC");
+    assert.equal(await page.locator("[data-outpoint]").count(), 1);
+  });
+});
+
+it("has a pruning node", async () => {
+  await waitUntil(() =>
+    createPublicClient({ transport: http(pruningUrl) })
+      .getTransaction({ hash: zeroHash })
+      .then(() => false, isPruned),
+  );
+});
 
 /** Each starts its fault, and returns the function that ends it after the sends have begun. */
 const faults: Record<string, () => () => Promise<void> | void> = {
@@ -176,21 +291,26 @@ for (const [fault, startFault] of Object.entries(faults)) {
     );
 
     const sentCounts = rows.map(({ wallet }) => wallet.sentCount);
+    network.setSlow(true);
+    test.after(() => network.setSlow(false));
     const endFault = startFault();
     releaseWallets();
-    const recovery = Promise.resolve(endFault())
-      .then(network.waitForNodes)
-      .then(() => undefined);
+    const faultEnd = endFault();
+    // A slow node must not delay the clients of the others.
+    const waitForRecovery = async (nodeUrl: string) => {
+      await faultEnd;
+      await network.waitForNode(nodeUrl);
+    };
     await Promise.all([
-      ...cells.map(async ({ name, sender, serializedTransaction }) => {
+      ...cells.map(async ({ name, nodeUrl, sender, serializedTransaction }) => {
         const reported = await sender
-          .send(serializedTransaction, recovery)
+          .send(serializedTransaction, waitForRecovery(nodeUrl))
           .catch((error: Error) => assert.fail(`${name}: ${error.message}`));
         const { blockHash } = await retryRead(() => reference.getTransactionReceipt({ hash: keccak256(serializedTransaction) }));
         assert.equal(reported, blockHash, name);
       }),
-      ...rows.map(async ({ kind, page, wallet, address }, index) => {
-        const text = await followPage(page, recovery);
+      ...rows.map(async ({ kind, url, page, wallet, address }, index) => {
+        const text = await followPage(page, waitForRecovery(url));
         const hasExecuted = (await readDebt(address)) === debts[index] + 1000;
         // If the loan's nonce went to a cancellation whose reply was lost, the page cannot prove that the loan did not use it.
         const cancellationCount = wallet.sentCount - sentCounts[index];
@@ -204,8 +324,7 @@ for (const [fault, startFault] of Object.entries(faults)) {
 
 it("lets the waits of ethers and viem report a replacement at the pruning node", { timeout: waitTimeoutMs }, async (test) => {
   await Promise.all(rows.map(({ page }) => page.close()));
-  network.setSlow(false);
-  await network.waitForNodes();
+  await network.waitForNode(pruningUrl);
   const provider = new JsonRpcProvider(pruningUrl, undefined, { pollingInterval });
   test.after(() => provider.destroy());
   const wallet = new Wallet(await createFundedKey(), provider);
@@ -229,106 +348,4 @@ it("lets the waits of ethers and viem report a replacement at the pruning node",
   await wallet.sendTransaction({ to: wallet, nonce: 0 });
   await ethersWait;
   assert.equal((await viemWait).transactionHash, replacement.hash);
-});
-
-const { page, wallet, address } = borrower;
-const closeConnection = () => assert.fail("the node is down");
-
-async function requireUnknownOutcome(target = page) {
-  await waitForElement(target, "#outcome", /Loan: outcome unknown/);
-  assert.equal(await target.locator('button[type="submit"]:enabled').count(), 0);
-}
-
-it(
-  "permits no second loan through a lost reply, an outage, a reload and a switch of accounts",
-  { timeout: waitTimeoutMs },
-  async () => {
-    await page.clock.install();
-    liar.lie = async (call, askNode) => {
-      if (call.method !== "eth_sendRawTransaction") return;
-      liar.lie = closeConnection;
-      await askNode(call);
-      closeConnection();
-    };
-    await submitAmount(page, "Borrow", "1000", /outcome unknown/, false);
-    await waitUntil(async () => (await readDebt(address)) === 1000);
-    await page.clock.fastForward("30:00");
-    await waitForElement(page, ".notice", /unreachable: no node of the portal answers\.$/);
-    await requireUnknownOutcome();
-    assert.equal(await page.getByLabel("Amount in DUSD").inputValue(), "");
-    await saveScreenshot(page, "outcome-unknown");
-
-    // The node now shows the position, but no evidence of the transaction.
-    liar.lie = ({ method }) => (method === "eth_getLogs" ? { result: [] } : undefined);
-    await page.reload();
-    await waitForFigure(page, "Debt", "1,000.0");
-    await requireUnknownOutcome();
-    const { account } = wallet;
-    await wallet.switchAccount(page);
-    await waitForElement(page, "main", "No deposit yet");
-    assert.equal(await page.innerText("#outcome"), "");
-    await wallet.switchAccount(page, account);
-    await waitForFigure(page, "Debt", "1,000.0");
-    await requireUnknownOutcome();
-
-    liar.lie = undefined;
-    await waitForOutcome(page, /Loan complete/);
-    assert.equal(await readDebt(address), 1000);
-  },
-);
-
-it("takes no receipt of an earlier transaction as a success", { timeout: waitTimeoutMs }, async () => {
-  let earlierHash: unknown;
-  liar.lie = async (call, askNode) => {
-    if (call.method === "eth_sendRawTransaction") return { result: (earlierHash ??= (await askNode(call)).result) };
-  };
-  await submitAmount(page, "Borrow", "500", /Loan complete/);
-  await submitAmount(page, "Borrow", "500", /Waiting for the receipt/, false);
-  await page.clock.fastForward("01:00");
-  await requireUnknownOutcome();
-  liar.lie = undefined;
-  await clickButton(page, "Cancel the transaction");
-  await waitForOutcome(page, /Loan canceled/);
-  assert.equal(await readDebt(address), 1500);
-});
-
-const withholdEvidence: Lie = ({ method }) => ({ pin_getReceiptProof: { result: null }, eth_getLogs: { result: [] } })[method];
-
-it("does not call a loan canceled whose receipt the only node withholds", { timeout: waitTimeoutMs }, async () => {
-  let loanHash: unknown;
-  liar.lie = (call, askNode) =>
-    call.method === "pin_getReceiptProof" && call.params[0] !== (loanHash ??= call.params[0])
-      ? undefined
-      : withholdEvidence(call, askNode);
-  await submitAmount(page, "Borrow", "500", /Waiting for the receipt/, false);
-  await waitUntil(async () => loanHash && (await readDebt(address)) === 2000);
-  await page.clock.fastForward("01:00");
-  await clickButton(page, "Cancel the transaction");
-  await waitForElement(page, "#outcome", "outcome not verified");
-  await saveScreenshot(page, "outcome-not-verified");
-  await waitForOutcome(page, /may have executed/);
-});
-
-it("gets a receipt that the first node withholds from the second", { timeout: waitTimeoutMs }, async () => {
-  liar.lie = undefined;
-  await page.goto(await network.startPortal(liar.url, network.referenceUrl));
-  liar.lie = withholdEvidence;
-  await submitAmount(page, "Borrow", "500", /Loan complete/);
-});
-
-it("recovers from false outputs once the node is honest again", { timeout: waitTimeoutMs }, async () => {
-  const output = { txid: keccak256("0x"), vout: 0, value: 1 };
-  // The page has handled each of them once it asks again.
-  const falseOutputs = [{ ...output, value: 0.5 }, { ...output, vout: -1 }, { ...output, txid: output.txid.slice(0, 60) }, null];
-  liar.lie = async (call, askNode) => {
-    const falseOutput = call.method === "pin_listOutputs" && falseOutputs.shift();
-    if (!falseOutput) return;
-    const result = (await askNode(call)).result as { outputs: object[] };
-    return { result: { ...result, outputs: [...result.outputs, falseOutput] } };
-  };
-  await waitUntil(() => falseOutputs.length === 0);
-  liar.lie = undefined;
-  await page.reload();
-  await waitForFigure(page, "Collateral", "1 BTC");
-  assert.equal(await page.locator("[data-outpoint]").count(), 1);
 });

@@ -14,3 +14,5 @@
 
 **Tests.** `internal/portal/browser/faults.test.ts` compares the page with the debt after each fault at each kind of node, and takes one loan through a lost reply, an outage, a reload and a switch of accounts.
 `portal.test.ts` had required that a wallet's internal error ends a loan. It now requires "outcome unknown", and a cancellation.
+
+**Failed attempt.** The matrix first used blocks of 30 ms, to reach the retention early. On two busy cores the pruning node then deleted a receipt, 15 s after its block, before a client had read it. It now uses the default interval, and the portal's own cases run during that wait.
