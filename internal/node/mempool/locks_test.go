@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -15,6 +16,13 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
+
+// emptyState can be read while the ledger changes.
+type emptyState struct{}
+
+func (emptyState) GetNonce(common.Address) (uint64, error)         { return 0, nil }
+func (emptyState) GetBalance(common.Address) (*uint256.Int, error) { return new(uint256.Int), nil }
+func (emptyState) GetCode(common.Address) ([]byte, error)          { return nil, nil }
 
 func countGateWaiters() int {
 	stacks := make([]byte, 1<<20)
@@ -27,7 +35,7 @@ func TestRequestsQueueAtGatesThatConsensusDoesNotPass(t *testing.T) {
 	ledger := mempooltest.NewLedger(network)
 	chain, raw := ledger.NewChain(), ledger.NewTransaction(mempooltest.Transaction{})
 	p := New(Config{Network: network, Now: time.Now}, Environment{
-		Chain: chain, GetState: func(height protocol.Height) (State, error) { return chain.GetState(height), nil }, RequestTick: func() {},
+		Chain: chain, GetState: func(protocol.Height) (State, error) { return emptyState{}, nil }, RequestTick: func() {},
 		DecodeSubmitted: func(_ Client, raw []byte, _ int64) (*execution.Transaction, error) {
 			return ledger.DecodeTransaction(raw)
 		},
