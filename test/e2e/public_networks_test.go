@@ -56,8 +56,9 @@ func (o *operator) readStatus() string {
 func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.SigNetParams)
-	chain.mineBlock()
-	chain.mineBlock() // A node answers once two blocks are recent.
+	for range 6 { // A node answers once six blocks are recent.
+		chain.mineBlock()
+	}
 	o := initializeOperatorOn(t, bitcoin.Signet, "alice", chain.peer.Address())
 	require.Regexp(t, "^tb1q", o.anchorAddress)
 	runProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...)
