@@ -8,10 +8,11 @@ Found by an independent model reviewer, by reading.
 
 **Fix.** Before the first omission, it saves its position in `end-scan-omitted`. A second scanner continues from there in the background, and an end anchor that it finds suspends the node.
 It is deleted once it has reached the height and the epoch of the main scanner. It goes in order, because only the earliest end anchor of an epoch counts.
+Beside pruned peers it never gets its first block. So after each failed attempt a third scanner searches the later blocks that the node holds by then, such as its backfilled spent window, for an end of its latest epoch.
 
 **Rejected.** Moving the main scanner back at each start: beside pruned peers, every restart would need the command, and the scan would miss new end anchors meanwhile.
 
 **Cost.** Beside pruned peers, each attempt downloads the external headers and logs a warning. The interval doubles from 10 s to 6 hours.
-A block that no peer ever delivers still hides the skipped blocks above it. Blocks that release 0.2.0 skipped left no record.
+It also reads the held blocks again. Blocks that release 0.2.0 skipped left no record.
 
-**Test.** `TestOmittedBlocksAreSearchedOnceAPeerHasThem`.
+**Tests.** `TestOmittedBlocksAreSearchedOnceAPeerHasThem` and `TestOmittedBlockThatTheNodeBackfillsIsSearchedAboveAnUnavailableOne`.

@@ -94,7 +94,7 @@ func OpenGate(config GateConfig) (*Gate, error) {
 
 // CheckEnd returns an error that wraps ErrEpochEnded from the first confirmation of an end anchor that the node's epochs lack.
 func (g *Gate) CheckEnd() error {
-	for _, scanner := range []*Scanner{g.scanner, g.missedScanner.Load(), g.omitted.scanner.Load()} {
+	for _, scanner := range []*Scanner{g.scanner, g.missedScanner.Load(), g.omitted.scanner.Load(), g.omitted.held} {
 		if scanner == nil {
 			continue
 		}

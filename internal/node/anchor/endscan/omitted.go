@@ -13,6 +13,7 @@ import (
 
 const (
 	omittedFileName = "end-scan-omitted"
+	heldFileName    = "end-scan-held"
 	// maxOmittedRetryInterval is long because each attempt can download all external headers. A start makes one at once.
 	maxOmittedRetryInterval = 6 * time.Hour
 )
@@ -24,6 +25,9 @@ type omittedScan struct {
 	// scanner is nil while no block is omitted. It and its file are created and deleted under mutex.
 	scanner atomic.Pointer[Scanner]
 	mutex   sync.Mutex
+	// held searches the blocks that the node holds above one that stops scanner, such as those that it has backfilled.
+	// It downloads nothing, and finds only an end of the node's latest epoch, for which the order of anchors does not matter.
+	held *Scanner
 
 	// These belong to scanChain.
 	retryTime     time.Time
@@ -31,8 +35,13 @@ type omittedScan struct {
 }
 
 func openOmittedScan(main *Scanner) (*omittedScan, error) {
-	o := &omittedScan{main: main}
-	main.recordOmission = o.recordOmission
+	held, err := openScanner(main.config, heldFileName)
+	if err != nil {
+		return nil, err
+	}
+	o := &omittedScan{main: main, held: held}
+	held.isAwaited.Store(false)
+	held.isOffline, held.recordOmission, main.recordOmission = true, func(position) error { return nil }, o.recordOmission
 	if _, err := main.config.FS.Stat(locateFile[progress](main.config, omittedFileName).Path); errors.Is(err, fs.ErrNotExist) {
 		return o, nil
 	}
@@ -61,6 +70,11 @@ func (o *omittedScan) recordOmission(parent position) error {
 }
 
 func (o *omittedScan) scanChain(ctx context.Context, tip *headertree.Node) error {
+	if o.held.hasEndAnchor() { // A reorg or a new epoch can settle it.
+		if err := o.held.ScanChain(ctx, tip); err != nil {
+			return err
+		}
+	}
 	scanner := o.scanner.Load()
 	if scanner == nil || time.Now().Before(o.retryTime) {
 		return nil
@@ -73,10 +87,19 @@ func (o *omittedScan) scanChain(ctx context.Context, tip *headertree.Node) error
 	if hasDownloadFailed := !scanner.downloadRetryTime.IsZero(); hasDownloadFailed {
 		o.retryInterval = min(max(2*o.retryInterval, downloadRetryInterval), maxOmittedRetryInterval)
 		o.retryTime = time.Now().Add(o.retryInterval)
-		return nil
+		return o.scanHeldBlocks(ctx, scanner.Scanned, tip)
 	}
 	o.retryInterval = 0
 	return o.removeIfCaughtUp(scanner)
+}
+
+func (o *omittedScan) scanHeldBlocks(ctx context.Context, start position, tip *headertree.Node) error {
+	if o.held.hasEndAnchor() {
+		return nil
+	}
+	o.held.progress = progress{Scanned: start}
+	o.held.waivedHeight.Store(tip.Height())
+	return o.held.ScanChain(ctx, tip)
 }
 
 // removeIfCaughtUp keeps a scanner that seeks the end of an earlier epoch than the main one does, which left that epoch without its anchor.

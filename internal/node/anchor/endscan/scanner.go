@@ -72,6 +72,8 @@ type Scanner struct {
 	codec  anchorscript.Codec
 	// fileName is that of the progress.
 	fileName string
+	// isOffline prevents all downloads.
+	isOffline bool
 	// recordOmission, which a Gate sets, runs before the scan omits the child of parent.
 	recordOmission func(parent position) error
 
@@ -226,7 +228,7 @@ func (s *Scanner) findScannedAncestor(tip *headertree.Node) *headertree.Node {
 
 func (s *Scanner) scanBlock(ctx context.Context, node, tip *headertree.Node) error {
 	block, err := s.loadBlock(node)
-	if errors.Is(err, errkind.ErrUnavailable) && !time.Now().Before(s.downloadRetryTime) {
+	if errors.Is(err, errkind.ErrUnavailable) && !s.isOffline && !time.Now().Before(s.downloadRetryTime) {
 		block, err = s.downloadBlock(ctx, node, tip)
 	}
 	if errors.Is(err, errkind.ErrUnavailable) {

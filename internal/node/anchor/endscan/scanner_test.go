@@ -157,3 +157,30 @@ func TestScanFollowsAShorterBranchWithMoreWork(t *testing.T) {
 	require.Nil(t, h.gate.scanner.selectNextBlock(longer.Parent()), "a lagging tip discards no progress")
 	require.Same(t, heavier.Ancestor(1), h.gate.scanner.selectNextBlock(heavier))
 }
+
+func TestOmittedBlockThatTheNodeBackfillsIsSearchedAboveAnUnavailableOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t)
+		h.chain.MineEmptyBlocks(10)
+		end, endHeight := h.anchorChange(10), h.chain.Tip.Ref.Height
+		h.chain.MineEmptyBlocks(40)
+		scanOmitted := func() error {
+			require.NoError(t, h.gate.omitted.scanChain(t.Context(), h.tip.Load()))
+			return h.gate.CheckEpochs()
+		}
+		h.firstBodyHeight = 30
+		h.requestSkip()
+		require.NoError(t, h.syncAndCheck())
+		require.NoError(t, h.scanAndCheck())
+		require.NoError(t, scanOmitted())
+
+		h.firstBodyHeight = endHeight - 1
+		time.Sleep(downloadRetryInterval)
+		require.ErrorIs(t, scanOmitted(), ErrEpochEnded)
+		h.restartNode()
+		require.ErrorIs(t, h.gate.CheckEpochs(), ErrEpochEnded)
+		require.NoError(t, h.network.Epochs.Append(end, nil))
+		require.NoError(t, h.syncAndCheck())
+		require.NoError(t, scanOmitted())
+	})
+}
