@@ -95,11 +95,11 @@ contract VaultHandler is LendEnvironment {
     }
 
     /// @dev It seizes at a price between 10% and 89% of the usual one.
-    function liquidatePosition(uint256 accountSeed, uint256 priceSeed) external keepsShareValue {
+    function liquidatePosition(uint256 accountSeed, uint256 priceSeed, bool isPartial) external keepsShareValue {
         address account = selectAccount(accountSeed);
         _callLend(OPERATOR, abi.encodeCall(administration.forcePrice, (500e6 * (10 + (priceSeed % 80)))));
         DepositView[] memory deposits = lend.getPosition(account).deposits;
-        for (uint256 index; index < deposits.length; ++index) {
+        for (uint256 index = isPartial ? 1 : 0; index < deposits.length; ++index) {
             bytes memory input = abi.encodeCall(lend.liquidate, (deposits[index].outputId, type(uint256).max, PAYEE_SCRIPT));
             if (_callLend(OPERATOR, input)) require(_unpausedAt != block.timestamp, "pause: a seizure in the grace period");
         }

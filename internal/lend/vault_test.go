@@ -90,6 +90,29 @@ func TestNoLenderRedeemsAheadOfALoss(t *testing.T) {
 			f.requireSuccess(f.borrowTokens(39_000))
 			f.setPrice(60_000)
 		}, liquidate},
+		"rebound after a partial liquidation": {func(f *fixture, _ payment) {
+			largeID := f.creditDeposits(19 * coin / 10).getID(0)
+			f.requireSuccess(f.borrowTokens(69_000))
+			f.setPrice(20_000)
+			f.requireSuccess(f.liquidateDeposit(largeID))
+			f.setPrice(50_000)
+		}, liquidate},
+		"fee of a migration": {func(f *fixture, deposit payment) {
+			f.setPrice(31_500) // exactly covered
+			f.requireSuccess(f.redeemOneToken())
+			f.addKey()
+			f.migrateDeposit(deposit, 0)
+		}, func(f *fixture, _ payment) {
+			f.requireSuccess(f.liquidateDeposit(f.getPosition().Deposits[0].OutputId))
+		}},
+		"theft of a deposit that had returned": {func(f *fixture, deposit payment) {
+			f.reorganizeChain(deposit.parent)
+			f.checkCollateral()
+			f.MineBlocks(lend.MinConfirmations, deposit.MsgTx)
+			f.requireSuccess(f.redeemOneToken())
+			f.MineBlocks(1, deposit.newSpend(0))
+			f.checkCollateral()
+		}, writeOff},
 		"interest": {func(f *fixture, _ payment) {
 			f.parameters.Risk.InterestRateBps, f.parameters.Risk.MaxPriceAge, f.parameters.Risk.MaxPinAge = 6000, 1<<30, 1<<30
 			f.requireSuccess(f.operator.SetParameters(f.t.Context(), f.parameters.Risk))

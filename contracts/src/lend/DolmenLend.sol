@@ -134,6 +134,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
         _createPayout(outputId, DepositState.SEIZED, payeeScript, surplusValue);
         _reportBadDebt(deposit.account, collateral);
         if (debt != 0 && _isCollateralExhausted(_positions[deposit.account])) _writeOffDebt(deposit.account);
+        if (hasVault) _coverPosition(_positions[deposit.account], collateral);
         _token.safeTransferFrom(msg.sender, address(this), repayment);
         if (hasVault) _updateInterestRate();
     }

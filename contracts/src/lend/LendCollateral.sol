@@ -106,6 +106,6 @@ abstract contract LendCollateral is LendDebt {
         }
         if (changedMask & impairedMask == 0) return;
         _reportBadDebt(account, collateral);
-        if (position.principal != 0 && _hasVault) delete _coverage;
+        _coverPosition(position, collateral);
     }
 }

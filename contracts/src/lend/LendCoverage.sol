@@ -5,11 +5,12 @@ import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
 import {LendCollateral} from "./LendCollateral.sol";
-import {BPS_SCALE, DebtStatus, SATOSHIS_PER_COIN} from "./LendTypes.sol";
+import {BPS_SCALE, DebtStatus} from "./LendTypes.sol";
 
 /// @notice Keeps a lender from redeeming ahead of a loss. A debt is *covered* if a liquidation would repay all of it.
 /// @dev One call cannot check every position. So a pass over the accounts finds the lowest price at which all debts are
-/// covered. Its result holds until the price falls below that, the pin has a reorg, or a deposit is found impaired.
+/// covered. A seizure, a migration or an impairment can raise it. The result holds while the price is at least that, and
+/// the pin has no reorg.
 abstract contract LendCoverage is LendCollateral {
     /// @dev A redemption continues the pass by itself for up to about 500,000 gas, which completes it for a small loan book.
     uint256 private constant REDEMPTION_ITEM_COUNT = 64;
@@ -57,17 +58,16 @@ abstract contract LendCoverage is LendCollateral {
         Position storage position = _positions[account];
         if (position.principal == 0 || position.debtStatus != DebtStatus.COUNTED) return 0;
         depositCount = position.depositCount;
-        (uint256 collateral, ) = _queryCollateral(position, depositCount);
         uint256 debt = _getDebt(position);
-        uint256 minPrice = collateral == 0
-            ? type(uint256).max
-            : Math.ceilDiv(debt * (BPS_SCALE + _parameters.liquidationBonusBps) * SATOSHIS_PER_COIN, collateral * BPS_SCALE);
+        // The recheck records a restored deposit, so that its next impairment is noticed. It may raise `minPrice`.
+        uint96 earlierMinPrice = _coverage.minPrice;
+        uint96 minPrice = _getMinCoveringPrice(debt, _recheckCollateral(account));
         if (minPrice > _price) {
             _coverage.uncoveredDebt += uint192(debt);
             require(_coverage.uncoveredDebt * BPS_SCALE <= _getTotalDebt() * MAX_UNCOVERED_BPS, DebtUncovered(account));
-        } else if (minPrice > _coverage.minPrice) {
-            _coverage.minPrice = uint96(minPrice);
+            minPrice = 0;
         }
+        _coverage.minPrice = uint96(Math.max(minPrice, earlierMinPrice));
     }
 
     /// @dev Raises `price` by the interest since the start of the pass, in whole basis points.

@@ -62,6 +62,7 @@ contract LendCustody is LendPayouts, LendBatches, LendRegistration, LendModule {
         position.hasMigrations = true;
         if (state != DepositState.EVICTED) position.outputIds[index] = successorId;
         require(wasLiquidatable || !_isLiquidatable(deposit.account), PositionLiquidatable(deposit.account));
+        if (_hasVault) _coverPosition(position, _recheckCollateral(deposit.account));
 
         emit DepositMigrated(deposit.account, outputId, txid, feeValue);
         _payouts[outputId].migrationFee = feeValue;

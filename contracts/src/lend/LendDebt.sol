@@ -103,9 +103,23 @@ abstract contract LendDebt is LendBase {
         _coverage.minPrice = uint96(Math.max(_coverage.minPrice, (_price * shareBps) / BPS_SCALE));
     }
 
+    /// @dev Keeps `_coverage` true. It must follow each loss of collateral that the loan-to-value limit does not bound.
+    function _coverPosition(Position storage position, uint256 collateral) internal {
+        if (position.debtStatus != DebtStatus.COUNTED || position.principal == 0) return;
+        uint96 minPrice = _getMinCoveringPrice(_getDebt(position), collateral);
+        if (minPrice > _coverage.minPrice) _coverage.minPrice = minPrice;
+    }
+
     function _reportBadDebt(address account, uint256 collateral) internal {
         uint256 badDebt = _getBadDebt(_getDebt(_positions[account]), collateral);
         if (badDebt != 0) emit BadDebtDetected(account, badDebt);
+    }
+
+    /// @dev The lowest price at which a liquidation of `collateral` repays `debt`; the type's maximum if there is none.
+    function _getMinCoveringPrice(uint256 debt, uint256 collateral) internal view returns (uint96) {
+        if (collateral == 0) return type(uint96).max;
+        uint256 numerator = debt * (BPS_SCALE + _parameters.liquidationBonusBps) * SATOSHIS_PER_COIN;
+        return uint96(Math.min(Math.ceilDiv(numerator, collateral * BPS_SCALE), type(uint96).max));
     }
 
     function _getUnvestedRecovery() internal view returns (uint256) {
