@@ -3,6 +3,7 @@ package execution_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,17 +25,27 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-func evictFile(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
+// newDeviceReader returns a function that reads from the device. Evicting a table would not ensure that, because
+// the kernel keeps the pages that are dirty or in use.
+func newDeviceReader(t *testing.T) func() error {
+	const byteCount = 256 << 10
+	file, err := os.Create(filepath.Join(t.TempDir(), "uncached"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
+	_, err = file.Write(make([]byte, byteCount))
+	require.NoError(t, errors.Join(err, file.Sync()))
+	descriptor := int(file.Fd())
+	return func() error {
+		evictionErr := unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED)
+		_, err := file.ReadAt(make([]byte, byteCount), 0)
+		return errors.Join(evictionErr, err)
 	}
-	return errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 }
 
-// newSlowTableFS returns a file system on which a read of a state table misses the page cache and takes 20 ms once
+// newSlowTableFS returns a file system on which a read of a state table causes a read of the device and takes 20 ms once
 // isSlow is set, and the peak number of such reads.
-func newSlowTableFS(isSlow *atomic.Bool) (fileSystem vfs.FS, getPeakReadCount func() int) {
+func newSlowTableFS(t *testing.T, isSlow *atomic.Bool) (fileSystem vfs.FS, getPeakReadCount func() int) {
+	readDevice := newDeviceReader(t)
 	var (
 		mutex                    sync.Mutex
 		readCount, peakReadCount int
@@ -51,7 +62,7 @@ func newSlowTableFS(isSlow *atomic.Bool) (fileSystem vfs.FS, getPeakReadCount fu
 			addReads(1)
 			time.Sleep(20 * time.Millisecond)
 			addReads(-1)
-			_ = evictFile(operation.Path) // A compaction may have deleted the table.
+			_ = readDevice() // A compaction may outlast the test's file.
 		}
 		return nil
 	})), func() int { return addReads(0) }
@@ -71,7 +82,7 @@ func TestStateReadsOverlapOnceTheyWaitForTheDisk(t *testing.T) {
 	}
 	h, replica := executiontest.NewHarness(t, addSlots), executiontest.NewHarness(t, addSlots)
 	var isSlow atomic.Bool
-	fileSystem, getPeakReadCount := newSlowTableFS(&isSlow)
+	fileSystem, getPeakReadCount := newSlowTableFS(t, &isSlow)
 	replica.Config.FS, replica.Config.ThreadCount = fileSystem, 1
 	replica.Reopen()
 	replica.Chain.WaitForPreload()
