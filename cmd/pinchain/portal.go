@@ -45,6 +45,7 @@ func newPortalCommand() *cobra.Command {
 	flags.StringVar(&f.deploymentPath, "deployment", "", "deployment record (default: the devnet's)")
 	flags.StringVar(&f.keyPath, "key-file", "", "file with the hex key that pays for the first claims of accounts without gas (default: the devnet's, or none with --deployment)")
 	flags.StringSliceVar(&f.config.AllowedHosts, "allowed-host", nil, "host name under which browsers reach the portal, beside localhost and IP addresses; repeatable")
+	flags.StringSliceVar(&f.config.TrustedProxies, "trusted-proxy", nil, "IP address or CIDR prefix of a proxy in front of the portal, whose X-Forwarded-For names each user; repeatable")
 	return command
 }
 

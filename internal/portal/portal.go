@@ -24,6 +24,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/platform/webpolicy"
 )
@@ -52,21 +53,24 @@ type Config struct {
 	Sponsor Sponsor
 	// AllowedHosts lists the names that a Host header may have, beside localhost and IP addresses.
 	AllowedHosts []string
-	Logger       *slog.Logger
+	// TrustedProxies lists the addresses or CIDR prefixes of the proxies whose X-Forwarded-For names the client.
+	TrustedProxies []string
+	Logger         *slog.Logger
 }
 
 // NewHandler returns the handler of the page and its three endpoints.
 func NewHandler(config Config) (http.Handler, error) {
 	assets, assetsErr := fs.Sub(embeddedFiles, "assets")
 	proxy, proxyErr := newRPCProxy(config.RPCURLs)
-	if err := cmp.Or(assetsErr, proxyErr); err != nil {
+	trustedProxies, trustErr := jsonrpc.ParseTrustedProxies(config.TrustedProxies)
+	if err := cmp.Or(assetsErr, proxyErr, trustErr); err != nil {
 		return nil, err
 	}
 	pageConfig := map[string]any{"genesisText": config.GenesisText, "deployment": config.Deployment, "hasSponsor": config.Sponsor != nil}
 	routes := http.NewServeMux()
 	routes.Handle("GET /", gzhttp.GzipHandler(http.FileServerFS(assets)))
 	routes.HandleFunc("GET /config.json", func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, pageConfig) })
-	routes.Handle("POST /rpc", requireJSON(proxy))
+	routes.Handle("POST /rpc", requireJSON(newSlotLimiter(proxy, trustedProxies)))
 	routes.Handle("POST /first-claim", requireJSON(firstClaimHandler{config.Sponsor, config.Logger}))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if host := (&url.URL{Host: request.Host}).Hostname(); !webpolicy.IsHostAllowed(config.AllowedHosts, host) {

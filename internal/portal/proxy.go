@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/pinchain/pinchain/client"
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/httptransport"
@@ -47,7 +45,6 @@ const (
 type rpcProxy struct {
 	urls         []string
 	client       *http.Client
-	slots        *semaphore.Weighted
 	currentIndex atomic.Int64
 }
 
@@ -62,15 +59,10 @@ func newRPCProxy(urls []string) (*rpcProxy, error) {
 	}
 	transport := httptransport.New()
 	transport.Proxy, transport.MaxIdleConnsPerHost, transport.IdleConnTimeout = nil, maxActiveRequests, readTimeout
-	return &rpcProxy{urls: urls, client: httptransport.NewClient(transport), slots: semaphore.NewWeighted(maxActiveRequests)}, nil
+	return &rpcProxy{urls: urls, client: httptransport.NewClient(transport)}, nil
 }
 
 func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if err := p.slots.Acquire(request.Context(), 1); err != nil {
-		http.Error(writer, "the portal is overloaded", http.StatusServiceUnavailable)
-		return
-	}
-	defer p.slots.Release(1)
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
 	if err != nil {
 		http.Error(writer, fmt.Sprintf("read a request of up to %d bytes: %v", maxRequestBytes, err), http.StatusBadRequest)
@@ -81,8 +73,7 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 		http.Error(writer, nodeOffsetHeader+" is not an integer from 0 to 2^31-1", http.StatusBadRequest)
 		return
 	}
-	// It continues after the client has left, because otherwise clients with short timeouts would keep the portal at a silent node.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(request.Context()), requestTimeout)
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	reply, err := p.forwardRequest(ctx, nodeRequest{body, listForwarders(request)}, int(offset)%len(p.urls))
 	if err != nil {
@@ -127,7 +118,9 @@ func (p *rpcProxy) forwardRequest(ctx context.Context, request nodeRequest, node
 		if ended := p.askNode(ctx, currentIndex, request); ended.reply != nil {
 			return ended.reply, nil
 		}
-		p.currentIndex.CompareAndSwap(int64(currentIndex), int64((currentIndex+1)%len(p.urls)))
+		if ctx.Err() == nil { // A revoked slot is no failure of the node.
+			p.currentIndex.CompareAndSwap(int64(currentIndex), int64((currentIndex+1)%len(p.urls)))
+		}
 		return nil, errors.New("the node with the filter does not answer, so the changes of this poll may be lost")
 	}
 	attempts := make(chan attempt, len(p.urls))

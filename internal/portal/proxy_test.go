@@ -48,7 +48,7 @@ func newScriptedProxy(t *testing.T, replies ...string) func(ctx context.Context,
 	return func(ctx context.Context, nodeOffset string) [2]string {
 		request, recorder := httptest.NewRequestWithContext(ctx, http.MethodPost, "/rpc", strings.NewReader("{}")), httptest.NewRecorder()
 		request.Header.Set(nodeOffsetHeader, nodeOffset)
-		proxy.ServeHTTP(recorder, request)
+		newSlotLimiter(proxy, nil).ServeHTTP(recorder, request)
 		var hosts strings.Builder
 		for len(nodes.hosts) > 0 {
 			hosts.WriteString(<-nodes.hosts)

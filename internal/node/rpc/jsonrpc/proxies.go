@@ -31,9 +31,9 @@ func (p TrustedProxies) containsAddress(address netip.Addr) bool {
 	return slices.ContainsFunc(p, func(prefix netip.Prefix) bool { return prefix.Contains(address.Unmap().WithZone("")) })
 }
 
-// findClientAddress reads X-Forwarded-For from the right for as long as a trusted proxy wrote the entry. A client
+// FindClientAddress reads X-Forwarded-For from the right for as long as a trusted proxy wrote the entry. A client
 // can only add entries to the left of its own address. An entry without an address counts as the proxy that wrote it.
-func (p TrustedProxies) findClientAddress(remote netip.Addr, header http.Header) netip.Addr {
+func (p TrustedProxies) FindClientAddress(remote netip.Addr, header http.Header) netip.Addr {
 	for remaining := strings.Join(header.Values("X-Forwarded-For"), ","); p.containsAddress(remote); {
 		separatorIndex := strings.LastIndexByte(remaining, ',')
 		entry := strings.TrimSpace(remaining[separatorIndex+1:])
@@ -55,7 +55,7 @@ func (s *Server) SetTrustedProxies(proxies TrustedProxies) { s.trustedProxies = 
 func (s *Server) identifyClients(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		peer := getConnection(request)
-		if address := s.trustedProxies.findClientAddress(peer.remoteAddress, request.Header); address != peer.clientAddress {
+		if address := s.trustedProxies.FindClientAddress(peer.remoteAddress, request.Header); address != peer.clientAddress {
 			client := s.clients.NewClient(address)
 			peer.clientAddress = address
 			peer.client.Store(client)

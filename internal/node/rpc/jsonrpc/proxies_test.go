@@ -26,7 +26,7 @@ func TestClientIsTheLastAddressThatATrustedProxyWrote(t *testing.T) {
 		{"10.0.0.1", "10.0.0.3,10.0.0.2", "10.0.0.3"},
 	} {
 		header := http.Header{"X-Forwarded-For": strings.Split(test.headerLines, "\n")}
-		require.Equal(t, test.expected, proxies.findClientAddress(netip.MustParseAddr(test.remote), header).String(), test)
+		require.Equal(t, test.expected, proxies.FindClientAddress(netip.MustParseAddr(test.remote), header).String(), test)
 	}
 	_, err = ParseTrustedProxies([]string{"proxy.example"})
 	require.ErrorContains(t, err, `"proxy.example" must be an IP address`)
@@ -38,7 +38,7 @@ func FuzzClientCannotForgeItsAddress(f *testing.F) {
 	proxies, client := TrustedProxies{netip.MustParsePrefix("10.0.0.0/24")}, netip.MustParseAddr("192.0.2.1")
 	f.Fuzz(func(t *testing.T, forged string) {
 		header := http.Header{"X-Forwarded-For": {forged + ", " + client.String()}}
-		require.Equal(t, client, proxies.findClientAddress(netip.MustParseAddr("10.0.0.1"), header))
+		require.Equal(t, client, proxies.FindClientAddress(netip.MustParseAddr("10.0.0.1"), header))
 	})
 }
 
