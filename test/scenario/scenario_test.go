@@ -118,8 +118,14 @@ func TestScenarioFailoverKeepsEveryPromise(t *testing.T) {
 		"groups.west={to=75}", "groups.east={from=75, to=150}", `regions=["west", "east"]`)
 }
 
-// Each invalid proposal ends the liar's term, so it must lead again. The second lie must wait for that.
+// Each invalid proposal ends the liar's term, so it must lead again.
 func TestScenarioLieContinuesUntilItHasItsEvidence(t *testing.T) {
+	runScenario(t, "split", 4, "warm_up=1s", "duration=30s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
+		`fault=[{kind="lie", at="1s", duration="2s", group="faulty", leaders=1, lies=["unknown_pin"], min={unknown_pin=3}}]`)
+}
+
+// The first lie needs three terms for its evidence, so the second is due before that.
+func TestScenarioLieWaitsForTheEvidenceOfAnEarlierOne(t *testing.T) {
 	const lie = `{kind="lie", at="%s", duration="2s", group="faulty", leaders=1, name="%s", lies=["%[2]s"], min={%[2]s=%d}}`
 	runScenario(t, "split", 4, "warm_up=1s", "duration=36s", `required_checks=["agreement", "no_loss"]`, `window=[{name="all", max={failed_count=0}}]`,
 		"fault=["+fmt.Sprintf(lie, "1s", "unknown_pin", 3)+","+fmt.Sprintf(lie, "5s", "backward_pin", 1)+"]")

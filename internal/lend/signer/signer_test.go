@@ -199,7 +199,7 @@ func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {
 	require.NoError(t, errors.Join(addErr, migrateErr))
 	migration := f.announcePayment(f.operator)
 	f.anchorHead()
-	f.config.DailyLimit = 2 * fee
+	f.config.DailyLimit = fee * 10 / 9 // The share of one account is exactly the fee.
 	f.restartSigner()
 	require.ErrorIs(t, f.requestSignature(migration), spending.ErrLimitExceeded)
 	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, newKeys.Encode())

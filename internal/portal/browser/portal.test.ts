@@ -124,6 +124,11 @@ it("takes a new account without gas from its deposit through a deep reorg to its
     await submitAmount(page, "Repay", "50000", /takes 45000\.\d+ DUSD, and the account holds 45000 DUSD/);
     await devnet.runCommand("lend", "mint", "10", wallet.account.address);
     await waitForElement(page, "#balances", "45,010.00 DUSD");
+    await clickButton(page, "Max");
+    await requireOutcome(page, "Repay DUSD", /Repayment complete/);
+    await waitForElement(page, "#position .badge", "No loan");
+    await submitAmount(page, "Borrow", "1000", /Loan complete/);
+    await waitForFigure(page, "Debt", "1,000.0");
     await submitAmount(page, "Repay", await page.innerText('[data-figure="Debt"] .value'), /Repayment complete/);
     await waitForElement(page, "#position .badge", "No loan");
 

@@ -17,4 +17,4 @@
 **Starved runs.** Several tests shared 3 cores of a busy host, and a scenario's validators each used a fifth to a half of a core. `catchup` passed 2 of 3 runs; in the third the validator missed only 417 of the required 500 external blocks.
 `failover` ran once. Every fault had its evidence, but 2 transactions failed at the kill at 65 s, and the only refusals of the run were those of syncing validators. The costly leader lost its first term for the expected cause in 3 of 3 runs.
 
-**Tests.** `TestLieOfLeadersMayPostponeLaterOnesButNoOtherFault`, `TestScenarioLieContinuesUntilItHasItsEvidence` and `TestResignationIsFoundAlthoughLaterTermsHaveEnded`.
+**Tests.** `TestLieOfLeadersMayPostponeLaterOnesButNoOtherFault`, `TestScenarioLieWaitsForTheEvidenceOfAnEarlierOne` and `TestResignationIsFoundAlthoughLaterTermsHaveEnded`.
