@@ -1,0 +1,28 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/simulation"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
+)
+
+// Terms that finalize nothing raise the timeout to 16 s, and the first leader after the outage can use all of it.
+func TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds(t *testing.T) {
+	t.Parallel()
+	delay := time.Millisecond
+	s := startFourValidators(t, &delay)
+	delay = 5 * time.Second
+	require.NoError(t, s.RunFor(5*time.Minute))
+	delay = time.Millisecond
+	for windowIndex := 0; measureWindow(t, s, "recovery", 200*time.Millisecond).BlockCount == 0; windowIndex++ {
+		require.Less(t, windowIndex, 300, "windows until blocks resume")
+	}
+	s.SetLie(s.GetLeaders().Leaders[0], simulation.WithholdPayload)
+	gap := measureWindow(t, s, "onset", 20*time.Second).MaxBlockGap
+	require.Less(t, gap, 17*time.Second)
+	knownbug.ExpectFailure(t, "block gap", func(t testing.TB) { require.Less(t, gap, 10*time.Second, "block gap") })
+}
