@@ -35,6 +35,8 @@ type pathCase struct {
 	knownFailure string
 	// extraSeedCount adds seeds to a case whose failure depends on the leader order.
 	extraSeedCount uint64
+	// minSeed raises the first seed, for a failure that lower ones do not show.
+	minSeed uint64
 }
 
 func repeatMachine(count, coreCount int, speed float64) []simulation.Machine {
@@ -242,6 +244,7 @@ func listPathCases() map[string]pathCase {
 	overload := stream{Name: "overload", From: second, To: 10 * second, Rate: 15_000, Tip: idleTip}
 	highestTips := stream{Name: "highest tips", To: 10 * second, Rate: 200, Tip: 100 * idleTip, SenderCount: 100_000}
 	heavyWork := protocol.Work{Total: 3_570_000, Serial: 680_000, Bytes: 1530}
+	hangingLeaders := newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true})
 	return map[string]pathCase{
 		"healthy": {scenario: newMission(4*second, nil), check: requireP99("users", 0, 450*time.Millisecond)},
 		"burst": {
@@ -357,9 +360,9 @@ func listPathCases() map[string]pathCase {
 			scenario: newMission(10*second, []stream{{Name: "more users", To: 10 * second, Rate: 1400, Tip: idleTip}}, fault{From: 2 * second, To: 10 * second, LeaderCount: 3, Hangs: true}),
 			check:    requireP99("users", 0, 4*second),
 		},
-		"5 leaders hang while bots outbid everyone": {
-			scenario: newMission(9*second, []stream{newBots(second, 9*second)}, fault{From: 3 * second, To: 9 * second, LeaderCount: 2, Hangs: true}),
-			check:    requireP99("users", 0, 4*second),
+		"5 leaders hang while bots outbid everyone": {scenario: hangingLeaders, check: requireP99("users", 0, 4*second)},
+		"5 leaders hang while bots outbid everyone, in another order": {
+			scenario: hangingLeaders, minSeed: 5, check: requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload",
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
@@ -390,12 +393,14 @@ func TestPathCases(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var results []simulation.Result
-			for test.Seed = *firstSeed; test.Seed <= *firstSeed+test.extraSeedCount; test.Seed++ {
+			seed := max(*firstSeed, test.minSeed)
+			for index := range 1 + test.extraSeedCount {
+				test.Seed = seed + index
 				results = append(results, runScenario(t, test.scenario))
 			}
 			checkResults := func(t testing.TB) {
 				for index, result := range results {
-					checkProperties(t, *firstSeed+uint64(index), result)
+					checkProperties(t, seed+uint64(index), result)
 					if test.check != nil {
 						test.check(t, result)
 					}
