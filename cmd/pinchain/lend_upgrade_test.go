@@ -30,6 +30,7 @@ func newReleasedFixture(t *testing.T, node *lendtest.Node, deploy lendtest.Deplo
 
 func runAtVersions3And4(t *testing.T, test func(*testing.T, *lendFixture)) {
 	t.Run("version 3", func(t *testing.T) { test(t, newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion3)) })
+	t.Run("version 4", func(t *testing.T) { test(t, newReleasedFixture(t, lendtest.NewNode(t), lendtest.DeployVersion4)) })
 	t.Run("current version", func(t *testing.T) { test(t, newLendFixture(t)) })
 }
 

@@ -13,7 +13,7 @@ import (
 
 func (s *lendSession) newLenderVerbs() []*cobra.Command {
 	return append(s.addSafeFlag([]*cobra.Command{
-		s.newTransactionVerb("supply AMOUNT", "Lend tokens through the vault", s.bindAmount((*lend.Client).SupplyTokens)),
+		markLongRunning(s.newTransactionVerb("supply AMOUNT", "Lend tokens through the vault", s.bindAmount((*lend.Client).SupplyTokens))),
 		markLongRunning(s.newTransactionVerb("redeem AMOUNT|all", "Withdraw tokens from the vault", s.redeemShares)),
 	}), s.newQueryVerb("vault [ACCOUNT]", "Show the vault's totals and terms, and the value of an account's shares", s.printVault))
 }

@@ -122,9 +122,7 @@ contract VaultHandler is LendEnvironment {
         address account = selectAccount(accountSeed);
         uint256 sharesBefore = vault.balanceOf(account);
         uint256 balanceBefore = token.balanceOf(account);
-        CHEATCODES.prank(account);
-        if (isExactShares) vault.mint(amount, account);
-        else vault.deposit(amount, account);
+        _callVault(account, abi.encodeCall(isExactShares ? vault.mint : vault.deposit, (amount, account)));
         uint256 refund = vault.previewRedeem(vault.balanceOf(account) - sharesBefore);
         require(refund <= balanceBefore - token.balanceOf(account), "rounding: a round trip gains tokens");
     }
@@ -133,14 +131,7 @@ contract VaultHandler is LendEnvironment {
     function withdrawTokens(uint256 accountSeed, uint256 divisorSeed, bool isExactShares) external keepsShareValue {
         address account = accountSeed % 4 == 3 ? OPERATOR : selectAccount(accountSeed / 4);
         uint256 amount = (isExactShares ? vault.maxRedeem(account) : vault.maxWithdraw(account)) / (1 + (divisorSeed % 3));
-        if ((isExactShares ? vault.previewRedeem(amount) : amount) == 0) return;
-        bool isCovered = _sumUncoveredDebts() * 1000 <= treasury.getVault().totalDebt;
-        CHEATCODES.prank(account);
-        (bool succeeded, bytes memory output) = address(vault).call(
-            abi.encodeCall(isExactShares ? vault.redeem : vault.withdraw, (amount, account, account))
-        );
-        if (bytes4(output) == LendCoverage.CoverageUnknown.selector) return;
-        require(succeeded == isCovered, "coverage: the success of a withdrawal differs from it");
+        _callVault(account, abi.encodeCall(isExactShares ? vault.redeem : vault.withdraw, (amount, account, account)));
     }
 
     function changeTerms(uint40 debtCeiling, uint16 targetSeed, uint16 premiumBps, uint16 rateBps) external keepsShareValue {
@@ -159,6 +150,20 @@ contract VaultHandler is LendEnvironment {
         if (position.debtLimit <= position.debt) return false;
         succeeded = _callLend(account, abi.encodeCall(lend.borrow, (position.debtLimit - position.debt)));
         if (succeeded) isWrittenOff[account] = false;
+    }
+
+    /// @dev The call must succeed exactly if the debts are covered, after a complete pass if it needs one.
+    function _callVault(address sender, bytes memory input) private {
+        bool isCovered = _sumUncoveredDebts() * 1000 <= treasury.getVault().totalDebt;
+        address recipient = address(vault);
+        CHEATCODES.prank(sender);
+        (bool succeeded, bytes memory output) = recipient.call(input);
+        if (!succeeded && bytes4(output) == LendCoverage.CoverageUnknown.selector) {
+            _callLend(sender, abi.encodeCall(treasury.checkCoverage, (type(uint256).max)));
+            CHEATCODES.prank(sender);
+            (succeeded, ) = recipient.call(input);
+        }
+        require(succeeded == isCovered, "coverage: the success of a call of the vault differs from it");
     }
 
     /// @dev It rechecks each position, because the contract learns of a theft only from that.

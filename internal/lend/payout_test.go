@@ -165,19 +165,23 @@ func TestRecordedOutcomeOutlastsTheSpentWindowButNotItsBlock(t *testing.T) {
 func TestSignedPaymentHasTheFeeRateOfItsCreation(t *testing.T) {
 	const feeRate = 20
 	f, ctx := newFixture(t), t.Context()
-	for _, signerKeys := range [][]*btcec.PrivateKey{{custodianKey}, lendtest.DeriveKeys(0).Cold[1:]} { // The largest witnesses.
+	for _, test := range []struct {
+		signerKeys []*btcec.PrivateKey
+		// spareBytes is the difference from the largest witness: here one signature and three empty items.
+		spareBytes int64
+	}{{[]*btcec.PrivateKey{custodianKey}, 0}, {lendtest.DeriveKeys(0).Cold[1:], 0}, {lendtest.DeriveKeys(1).Signers[1:], (73 + 3) / 4}} {
 		deposit := f.confirmPayment(coin)
 		f.requireSuccess(f.claimDeposit(f.borrower, deposit.getOutpoint(0)))
 		f.requireSuccess(f.operator.SetFeeRate(ctx, feeRate))
 		f.requireSuccess(f.borrower.RequestRelease(ctx, deposit.getID(0), payeeScript))
 		f.requireSuccess(f.operator.SetFeeRate(ctx, 2*feeRate))
 		transaction := f.getPayment(deposit.getID(0))
-		require.NoError(t, f.scheme.SignSpend(transaction, f.borrower.Address(), coin, signerKeys...))
+		require.NoError(t, f.scheme.SignSpend(transaction, f.borrower.Address(), coin, test.signerKeys...))
 		require.NoError(t, lendtest.VerifyInput(transaction, 0, deposit.TxOut[0]))
 		require.EqualValues(t, 3, transaction.Version)
 		require.Equal(t, wire.NewTxOut(lend.AnchorValue, txscript.PayToAnchorScript), transaction.TxOut[1])
 		paidBytes := (coin - transaction.TxOut[0].Value - lend.AnchorValue) / feeRate
-		excessBytes := paidBytes - mempool.GetTxVirtualSize(btcutil.NewTx(transaction))
+		excessBytes := paidBytes - mempool.GetTxVirtualSize(btcutil.NewTx(transaction)) - test.spareBytes
 		require.True(t, excessBytes >= 0 && excessBytes <= 2, "the fee covers %d more virtual bytes than the transaction has", excessBytes)
 		f.addKey()
 	}

@@ -81,7 +81,7 @@ var reasonTemplates = map[string]string{
 	"CoverageUnknown":                  "the loan book must be checked for losses first: call checkCoverage until it is complete",
 	"DebtCeilingExceeded":              "a total debt of $debt would exceed the debt ceiling of $debtLimit",
 	"DebtLimitExceeded":                "a debt of $debt would exceed the loan-to-value limit of $debtLimit",
-	"DebtUncovered":                    "the collateral of $account does not cover its debt, and no lender may leave ahead of that loss: it must first be liquidated, repaid or written off",
+	"DebtUncovered":                    "the collateral of $account does not cover its debt, and no lender may enter or leave ahead of that loss: it must first be liquidated, repaid or written off",
 	"DepositNotSpendable":              "the deposit is spent, orphaned or not deep enough at the pin",
 	"DepositTooSmall":                  "the output's value of $value is below the minimum of $minValue",
 	"DisputedPrice":                    "the price feeds contradict the price, or it came from a revoked feed: it needs new reports, or `lend price --force`",

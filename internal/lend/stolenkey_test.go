@@ -164,6 +164,14 @@ func TestStolenAdminThatRemovesTheGuardianWaitsASecondDelay(t *testing.T) {
 	f.requireExecuted(grant())
 }
 
+func TestStolenAdminCannotRevokeARunningFeedWhileAnotherIsDown(t *testing.T) {
+	f, ctx := newRolesFixture(t), t.Context()
+	f.AdvanceTime(11 * timelockDelay)
+	f.reportPrice(50_000, f.feeds[:2]...)
+	f.requireScheduled(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[0].Address()))
+	f.requireExecuted(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[2].Address()))
+}
+
 func TestStolenUpgraderCannotLengthenTheListOfAccounts(t *testing.T) {
 	f := newRolesFixture(t)
 	f.ExecuteCalls(adminIndex, &f.deployment.Lend, binding.PackAddAccounts([]common.Address{{1}, {2}}))

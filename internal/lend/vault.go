@@ -149,11 +149,12 @@ func (c *Client) SupplyTokens(ctx context.Context, amount *big.Int) (*types.Rece
 	if err != nil {
 		return nil, err
 	}
-	return c.sendToSpender(ctx, state.Vault, amount, vaultBinding.PackDeposit(amount, c.getCaller()))
+	return c.sendAfterCoverageCheck(ctx, func() (*types.Receipt, error) {
+		return c.sendToSpender(ctx, state.Vault, amount, vaultBinding.PackDeposit(amount, c.getCaller()))
+	})
 }
 
-// RedeemShares returns shares of the vault for amount, or all of them if amount is nil. If the contract has to
-// check a large loan book for losses first, it sends those transactions too.
+// RedeemShares returns shares of the vault for amount, or all of them if amount is nil.
 func (c *Client) RedeemShares(ctx context.Context, amount *big.Int) (*types.Receipt, error) {
 	state, err := c.NewVerifiedReader().GetOpenVault(ctx)
 	if err != nil {
@@ -170,8 +171,13 @@ func (c *Client) RedeemShares(ctx context.Context, amount *big.Int) (*types.Rece
 		}
 		input = vaultBinding.PackRedeem(shares, owner, owner)
 	}
+	return c.sendAfterCoverageCheck(ctx, func() (*types.Receipt, error) { return c.sendOrPropose(ctx, Call{To: &state.Vault, Data: input}) })
+}
+
+// sendAfterCoverageCheck repeats send after each transaction that the contract needs to check a large loan book for losses.
+func (c *Client) sendAfterCoverageCheck(ctx context.Context, send func() (*types.Receipt, error)) (*types.Receipt, error) {
 	for {
-		receipt, err := c.sendOrPropose(ctx, Call{To: &state.Vault, Data: input})
+		receipt, err := send()
 		if !IsRevert(err, "CoverageUnknown") {
 			return receipt, err
 		}

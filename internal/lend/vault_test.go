@@ -125,7 +125,9 @@ func TestNoLenderRedeemsAheadOfALoss(t *testing.T) {
 			f.requireSuccess(f.redeemOneToken())
 			test.causeLoss(f, deposit)
 			f.requireRevert("DebtUncovered")(f.redeemOneToken())
+			f.requireRevert("DebtUncovered")(f.operator.SupplyTokens(t.Context(), common.Big1))
 			test.realizeLoss(f, deposit)
+			f.requireSuccess(f.operator.SupplyTokens(t.Context(), common.Big1))
 			f.requireSuccess(f.redeemOneToken())
 		})
 	}
@@ -164,6 +166,7 @@ func TestRedemptionChecksALargeLoanBookInParts(t *testing.T) {
 	f.setPrice(25_000)
 	f.requireRevert("DebtUncovered")(f.redeemOneToken())
 	f.requireSuccess(f.liquidateDeposit(deposit.getID(0)))
+	f.requireSuccess(f.operator.SupplyTokens(t.Context(), common.Big1))
 	f.requireSuccess(f.redeemOneToken())
 }
 

@@ -101,7 +101,9 @@ abstract contract LendAccounting is LendCoverage {
     }
 
     /// @notice Sets the premium from the current utilization. The vault calls it after each transfer, and anyone may.
+    /// @dev It is the only call that a vault makes for a deposit, so it also keeps a lender from buying into a pending loss.
     function updateInterestRate() external {
+        if (msg.sender == _vault) _requireDebtsCovered();
         _updateInterestRate();
     }
 

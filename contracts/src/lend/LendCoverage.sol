@@ -7,7 +7,7 @@ import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
 import {LendCollateral} from "./LendCollateral.sol";
 import {BPS_SCALE, DebtStatus} from "./LendTypes.sol";
 
-/// @notice Keeps a lender from redeeming ahead of a loss. A debt is *covered* if a liquidation would repay all of it.
+/// @notice Keeps shares from being redeemed or sold ahead of a loss. A debt is *covered* if a liquidation would repay all of it.
 /// @dev One call cannot check every position. So a pass over the accounts finds the lowest price at which all debts are
 /// covered. A seizure, a migration or an impairment can raise it. The result holds while the price is at least that, and
 /// the pin has no reorg.

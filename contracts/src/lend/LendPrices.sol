@@ -158,9 +158,15 @@ abstract contract LendPrices is LendTimelock {
     }
 
     /// @dev Without a feeder that the quorum needs, nobody could liquidate until a new one has passed the timelock.
+    /// A feeder that has no fresh report cannot replace one that has.
     function _isProtected(bytes32 role, address account) internal view override returns (bool) {
         if (role != PRICE_FEED_ROLE) return super._isProtected(role, account);
-        return _priceQuorum > 1 && _feeders.length() == _priceQuorum && _feeders.contains(account);
+        if (_priceQuorum < 2 || !_feeders.contains(account)) return false;
+        uint256 freshCount;
+        for (uint256 index; index < _feeders.length(); ++index) {
+            if (_isFresh(_priceReports[_feeders.at(index)])) ++freshCount;
+        }
+        return _feeders.length() <= _priceQuorum || (freshCount <= _priceQuorum && _isFresh(_priceReports[account]));
     }
 
     function _addFeeder(address account) private {
