@@ -2,7 +2,6 @@ package peers
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -12,8 +11,10 @@ import (
 const (
 	// handshakeTimeResolution is the unit to which a peer truncates its clock.
 	handshakeTimeResolution = time.Second
-	// maxClockStep is the forward step of the wall clock from which a new handshake must show whether that much time has passed.
-	maxClockStep = 2 * time.Second
+	// maxClockDifference exceeds the delay of a handshake, and is far below the age at which a tip counts as old.
+	maxClockDifference = 5 * time.Second
+	// clockCheckInterval separates the readings of a clock that differs from the local one.
+	clockCheckInterval = 15 * time.Second
 )
 
 // peerClock is the clock that a peer reported in its last handshake. It outlasts the connection.
@@ -34,14 +35,33 @@ func (c *peerClock) getOffsetRange(now time.Time) (minOffset, maxOffset time.Dur
 	return earliest.Sub(now), earliest.Add(c.measureStep(now) + handshakeTimeResolution).Sub(now)
 }
 
-// waitForClockStep returns an error once the peer's clock must be read again, which needs a new connection.
-func (c *peerClock) waitForClockStep(ctx context.Context) error {
-	for concurrency.Sleep(ctx, maxClockStep/2) {
-		if step := c.measureStep(time.Now()); step >= maxClockStep {
-			return fmt.Errorf("reconnecting to read the peer's clock, because the system clock has jumped forward by %s", step.Round(time.Second))
+// isOutdated reports whether the local clock has jumped since the handshake, or the two clocks have differed for so long that
+// either may have been corrected.
+func (c *peerClock) isOutdated(now time.Time) bool {
+	minOffset, maxOffset := c.getOffsetRange(now)
+	isDifferent := minOffset >= maxClockDifference || maxOffset <= -maxClockDifference
+	return c.measureStep(now) >= maxClockDifference || isDifferent && now.Sub(c.arrivalTime) >= clockCheckInterval
+}
+
+func (p *peer) recordClock(c *connection) {
+	p.clock.Store(&peerClock{c.version.Timestamp, time.Now()})
+}
+
+// followClock reads the peer's clock again whenever that is outdated, until ctx ends. A peer states its clock only in the
+// handshake, so this uses a second connection, which interrupts no transfer.
+func (s *session) followClock(ctx context.Context) {
+	for delay := time.Second; concurrency.Sleep(ctx, delay); {
+		if delay = time.Second; !s.peer.clock.Load().isOutdated(time.Now()) {
+			continue
 		}
+		probe, err := dialPeer(ctx, s.dial, s.peer, s.connection.network)
+		if err != nil {
+			delay = clockCheckInterval
+			continue
+		}
+		s.peer.recordClock(probe)
+		probe.close()
 	}
-	return nil
 }
 
 // GetClockCorrection returns the least duration that, added to the local clock, puts it between the clocks of the peers.

@@ -33,8 +33,7 @@ type session struct {
 // run returns the reason for which the connection ended.
 func (s *session) run(ctx context.Context) error {
 	s.peer.updateStatus(func(status *Status) { *status = newStatus(s.connection.version) })
-	clock := &peerClock{s.connection.version.Timestamp, time.Now()}
-	s.peer.clock.Store(clock)
+	s.peer.recordClock(s.connection)
 	s.setConnection(s.connection)
 	defer close(s.connection.closed)
 	defer s.setConnection(nil)
@@ -44,7 +43,10 @@ func (s *session) run(ctx context.Context) error {
 	group.Go(func() error { return s.receiveMessages(ctx) })
 	group.Go(func() error { return s.connection.sendMessages(ctx) })
 	group.Go(func() error { return s.checkServices(ctx) })
-	group.Go(func() error { return clock.waitForClockStep(ctx) })
+	group.Go(func() error {
+		s.followClock(ctx)
+		return nil
+	})
 	for concurrency.Sleep(ctx, pollInterval) {
 		s.pollHeaders()
 	}

@@ -54,13 +54,18 @@ func (api ethAPI) GetFilterChanges(ctx context.Context, id ethrpc.ID) (json.RawM
 	if filter == nil {
 		return nil, errFilterNotFound
 	}
-	// A second poll of the same filter must not hold a worker while it waits.
-	if filter.cursorLock.Acquire(ctx, 1) != nil {
-		return nil, context.Cause(ctx)
-	}
-	defer filter.cursorLock.Release(1)
-	return api.server.serveScan(ctx, func(ctx context.Context, chain snapshot) (any, error) {
-		return filter.cursor.readChanges(ctx, chain, maxFilterChangesBytes-jsonrpc.CountReplyBytes(ctx))
+	return api.server.admitRequest(ctx, func(ctx context.Context) (any, error) {
+		if err := api.server.confirmLatest(ctx); err != nil {
+			return nil, err
+		}
+		// A second poll of the same filter must not hold a worker while it waits.
+		if err := filter.cursorLock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer filter.cursorLock.Release(1)
+		return api.server.readChain(ctx, false, func(ctx context.Context, chain snapshot) (any, error) {
+			return filter.cursor.readChanges(ctx, chain, maxFilterChangesBytes-jsonrpc.CountReplyBytes(ctx))
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	ethrpc "github.com/ethereum/go-ethereum/rpc"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -135,4 +137,29 @@ func TestPollsOfABatchStayBelowTheReplyLimitsOfClientsAndLoseNoLog(t *testing.T)
 	}
 	require.Empty(t, node.pollFilter(ids[0]))
 	require.Empty(t, node.pollFilter(ids[1]))
+}
+
+func TestManyPollsOfOneFilterOnAWebSocketAreAllAnswered(t *testing.T) {
+	const pollCount = 100
+	node := startNode(t)
+	id := mustSucceed(node.callMethod("eth_newBlockFilter"))(t)
+	confirmed := make(chan struct{})
+	node.waitForConfirmation.Store(func(ctx context.Context, _ time.Time) error {
+		select {
+		case <-confirmed:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	connection := node.dial("ws").Client.Client()
+	var polls errgroup.Group
+	for range pollCount {
+		polls.Go(func() error { return connection.CallContext(ctx, nil, "eth_getFilterChanges", id) })
+	}
+	time.Sleep(200 * time.Millisecond) // The polls fill the window meanwhile.
+	close(confirmed)
+	require.NoError(t, polls.Wait())
 }

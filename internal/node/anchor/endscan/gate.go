@@ -119,7 +119,7 @@ func (g *Gate) CheckEpochs() error {
 	}
 	status := g.config.Observer.GetStatus()
 	return errkind.Unavailablef("this node waits until it has searched the external chain for changes of validators up to a tip of the last %s: "+
-		"it is at external block %d of %d, %d of %d external peers are connected, and its clock reads %s; if that time is right, that chain has stopped or cannot be reached, "+
+		"it is at external block %d of %d, %d of %d external peers are connected, and by their clocks and its own the time is %s; if that time is wrong, correct those clocks; if it is right, that chain has stopped or cannot be reached, "+
 		"and you know that epoch %d is the current one, run `%s`",
 		g.period, scanned.Scanned.Height, status.HeaderHeight, status.PeerCount, len(status.PeerChains), time.Now().Add(status.ClockCorrection).UTC().Format(time.RFC3339),
 		g.config.Network.Epochs.Latest().Load().Epoch(), SkipCommand)

@@ -40,3 +40,14 @@ func TestFutureTimestampRuleUsesTheCorrectedTime(t *testing.T) {
 		})
 	}
 }
+
+func TestCorrectionEndsOnceThePeersClockIsRight(t *testing.T) {
+	runOnLink(t, 1, 100_000_000, func(h *harness, _ *peerstest.Link) {
+		h.fakePeers[0].SetBehavior(peerstest.Behavior{ClockOffset: 2 * time.Hour})
+		h.startObserver()
+		h.waitUntil("the peer's clock applies", func() bool { return h.GetStatus().ClockCorrection > time.Hour })
+		h.fakePeers[0].SetBehavior(peerstest.Behavior{})
+		time.Sleep(20 * time.Second)
+		require.Zero(h.t, h.GetStatus().ClockCorrection)
+	})
+}

@@ -105,6 +105,7 @@ func BeginWait(ctx context.Context) error {
 
 // RunNetworkWait calls wait, which waits for other nodes and does no work. Meanwhile the message of ctx delays no later one of its
 // WebSocket, unless maxWebSocketNetworkWaits others wait too. Otherwise a connection would get only maxWebSocketRequests replies for each round trip.
+// The caller must hold no lock that other calls wait for, because it may then have to wait for them to end.
 func RunNetworkWait(ctx context.Context, wait func() error) error {
 	m := getMessage(ctx)
 	if m.socket == nil || m.window != m.socket.requestWindow {
