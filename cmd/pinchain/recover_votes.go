@@ -16,7 +16,7 @@ A validator that cannot prove that its consensus store is current waits for the 
 This command makes it vote without them, once every other validator has started and it has their latest blocks.
 So the validators can start in any order. With --absent it does not wait for the named ones.
 Run it as the node's user, while the node is stopped. The permission lasts until that wait ends.
-It covers one epoch, and no copy or backup of it is valid.`
+No copy or backup of it is valid.`
 
 func init() {
 	recoverCommand.AddCommand(

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"time"
 
@@ -171,7 +172,12 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		Network: e.network, Self: e.self, Mesh: e.mesh, Store: v.getEpochStore(), Logger: v.getLogger("epochs"),
 		Addresses: e.roster.Addresses, SeedAddresses: v.config.Validators.SeedAddresses, RetiredKeys: v.listRetiredKeys(e.network),
 		FormerAddresses: v.locator.ListFormerAddresses(e.network), Locator: v.locator,
-		Finalized: v.payloads.Last(), QuorumCertified: e.checkpoints.QuorumCertified(), GetHeader: v.getExecutedHeader, FindIdentity: v.keyring.findIdentity,
+		Finalized: v.payloads.Last(), QuorumCertified: e.checkpoints.QuorumCertified(), GetHeader: v.getExecutedHeader, FindIdentity: func(identityKey []byte) ed25519.PrivateKey {
+			if e.changes.CanSkipRecovery() {
+				v.keyring.recordNextKey(v.network, identityKey)
+			}
+			return v.keyring.findIdentity(identityKey)
+		},
 		GetProgress: func() (protocol.Height, bool) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},

@@ -50,6 +50,22 @@ func (r *keyring) findIdentity(identityKey []byte) ed25519.PrivateKey {
 	return r.byIdentity[string(identityKey)].Identity
 }
 
+// recordNextKey gives a key that a change is about to add its continuity record, so that a power loss before its first vote needs no
+// operator. The caller knows that the next epoch had not started when this process did. The mutex delays an engine for that key.
+func (r *keyring) recordNextKey(network *protocol.Network, identityKey []byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reloadKeys()
+	latest := network.Epochs.Latest().Load()
+	keys, isOwn := r.byIdentity[string(identityKey)]
+	if !isOwn || slices.ContainsFunc(latest.Validators, func(validator protocol.Validator) bool { return slices.Equal(validator.IdentityKey, identityKey) }) {
+		return
+	}
+	if err := r.config.LocateContinuity(keys).RecordNoLaterVotes(latest.Epoch()); err != nil {
+		r.warnings.Do(func() { r.logger.Warn("cannot write the continuity record of the next key", "error", err) })
+	}
+}
+
 // hasIdentity reads no file. It covers the keys up to the last selectKeys.
 func (r *keyring) hasIdentity(identityKey []byte) bool {
 	r.mutex.Lock()

@@ -79,8 +79,11 @@ func CheckLog(network *protocol.Network, last *protocol.SealedPayload) error {
 	if next, err := network.Epochs.Get(last.Epoch + 1); err == nil {
 		network = next
 	}
-	if end := network.GetParentPayload(); last.Epoch < network.Epoch() && last.Hash != end.Hash && (last.Height >= end.Height || last.Change != nil) {
-		return errkind.MarkIrreplaceable(errkind.Corruptf("a quorum of epoch %d has signed two histories: it ended the epoch at height %d, but this node has another payload at height %d",
+	// An ancestor of end has no later timestamp. That exposes a restored network that is still below the height of a discarded end.
+	if end := network.GetParentPayload(); last.Epoch < network.Epoch() && last.Hash != end.Hash && (last.Height >= end.Height || last.Change != nil || last.Timestamp > end.Timestamp) {
+		return errkind.MarkIrreplaceable(errkind.Corruptf("a quorum of epoch %d has signed two histories: it ended the epoch at height %d, but this node has another payload at height %d; "+
+			"if a restore of the whole network has discarded that change, keep this node's data, stop the node that still has the change, move its data_directory, "+
+			"derived_directory and key.json.epochs aside, and restart this node; continue only if this node's history is the wrong one",
 			end.Epoch, end.Height, last.Height))
 	}
 	return nil
@@ -151,6 +154,9 @@ func (s *Service) HasCompleteLog() bool {
 	first := quorum.Epoch(s.firstUnstartedEpoch.Load())
 	return first > 0 && first <= s.config.Network.Epoch()
 }
+
+// CanSkipRecovery reports whether HasCompleteLog will hold in the next epoch, unless the process restarts.
+func (s *Service) CanSkipRecovery() bool { return s.firstUnstartedEpoch.Load() > 0 }
 
 // confirmEpochIsOpen asks until q validators have not finalized the last payload. Then q cannot have voted for its
 // checkpoint, so the next epoch had not started.

@@ -44,7 +44,7 @@ type ValidatorStatus struct {
 func (s *Service) getStatus() NodeStatus {
 	status := NodeStatus{Epoch: s.config.Network.Epochs.Latest().Load().Epoch(), MaxRulesVersion: protocol.GetMaxRulesVersion()}
 	status.Height, status.IsCurrent = s.config.GetProgress()
-	status.CanSkipRecovery = s.firstUnstartedEpoch.Load() > 0
+	status.CanSkipRecovery = s.CanSkipRecovery()
 	return status
 }
 

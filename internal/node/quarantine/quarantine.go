@@ -148,6 +148,6 @@ func (s *Service) releasePeer(peer quorum.ValidatorIndex) error {
 
 func (s *Service) reportPeer(peer quorum.ValidatorIndex, last lastPayload) {
 	s.config.Logger.Warn("ignoring a validator that was named with --absent, because its last block is not in this node's chain: its operator must move its "+
-		"data_directory and derived_directory aside, and restart it; if no block has followed the restore, repeat `pinchain recover resume-from-backup` without that name instead",
+		"data_directory, derived_directory and key.json.epochs aside, and restart it; if no block has followed the restore, repeat `pinchain recover resume-from-backup` without that name instead",
 		"validator", s.config.Names[peer], "last_height", last.Height)
 }

@@ -57,7 +57,7 @@ func Open(files Files, epoch quorum.Epoch, stored Mark) (*Tracker, error) {
 	default:
 		t.lossCause = t.record.checkStore(epoch, stored)
 	}
-	if !t.HasPermission() {
+	if !t.HasPermission() || epoch != t.record.epoch { // The indexes are those of one epoch.
 		return t, nil
 	}
 	t.absentPeers, err = t.record.readAbsentPeers()
@@ -67,8 +67,8 @@ func Open(files Files, epoch quorum.Epoch, stored Mark) (*Tracker, error) {
 // checkStore accepts a store that is ahead of the record, because a rename is not synced.
 func (r record) checkStore(epoch quorum.Epoch, stored Mark) error {
 	switch {
-	case r.isPermission() && epoch != r.epoch:
-		return fmt.Errorf("%w: the permission applies to epoch %d, not %d", errNoProof, r.epoch, epoch)
+	case r.isPermission() && epoch < r.epoch:
+		return fmt.Errorf("%w: the permission applies from epoch %d on, not in %d", errNoProof, r.epoch, epoch)
 	case epoch < r.epoch:
 		return fmt.Errorf("%w: the key has voted in the later epoch %d", errNoProof, r.epoch)
 	case r.isPermission(), epoch > r.epoch:

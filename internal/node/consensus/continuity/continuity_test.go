@@ -173,13 +173,17 @@ func TestCertifiedLossWithdrawsTheProof(t *testing.T) {
 	require.False(t, n.isProven(1))
 }
 
-func TestPermissionCoversOneEpochAndNoBackup(t *testing.T) {
+func TestPermissionCoversNoEarlierEpochAndNoBackup(t *testing.T) {
 	for _, isInPlace := range []bool{false, true} {
 		n := newTestNode(t)
 		n.marks[0] = Mark{}
-		require.NoError(t, n.locateFiles().Permit(0))
+		require.NoError(t, n.locateFiles().Permit(1))
+		require.False(t, n.isProven(0))
+		require.NoError(t, n.locateFiles().Permit(0, 3))
+		require.Equal(t, []quorum.ValidatorIndex{3}, n.openTracker(0).ListAbsentPeers())
 		require.True(t, n.openTracker(0).HasPermission())
-		require.False(t, n.isProven(1))
+		require.True(t, n.openTracker(1).HasPermission(), "the census may reveal a later epoch")
+		require.Empty(t, n.openTracker(1).ListAbsentPeers())
 		restoreBackup := n.createBackup()
 		n.commitWrites(0, false)
 		require.False(t, n.openTracker(0).HasPermission())

@@ -60,8 +60,8 @@ func (f Files) MarkKeyUnused() error {
 	return durablefs.SyncDirectory(vfs.Default, filepath.Dir(f.linkPath))
 }
 
-// Permit makes each Open in epoch accept any store, until the first Commit. No copy of the permission is valid.
-// absentPeers is the later result of Tracker.ListAbsentPeers.
+// Permit makes each Open from epoch on accept any store, until the first Commit: the newest backup may be of a later epoch.
+// No copy of the permission is valid. absentPeers is the result of Tracker.ListAbsentPeers in epoch.
 func (f Files) Permit(epoch quorum.Epoch, absentPeers ...quorum.ValidatorIndex) error {
 	_, err := f.createPermission(epoch, absentPeers)
 	return err
@@ -81,6 +81,22 @@ func (f Files) createPermission(epoch quorum.Epoch, absentPeers []quorum.Validat
 		return permission, err
 	}
 	return permission, f.publishRecord(permission)
+}
+
+// RecordNoLaterVotes states that the key has cast no vote above epoch, in which it is no validator. It keeps a valid record.
+func (f Files) RecordNoLaterVotes(epoch quorum.Epoch) error {
+	if status, err := f.ReadStatus(); err != nil || status == StatusOriginal {
+		return err
+	}
+	draft, err := f.createDraft()
+	if err != nil {
+		return err
+	}
+	created, err := f.renameRecord(draft, epoch, 1)
+	if err != nil {
+		return err
+	}
+	return f.publishRecord(created)
 }
 
 // readAbsentPeers returns none for a permission of release 0.2.0, which lacks the file.
