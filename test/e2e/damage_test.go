@@ -176,6 +176,10 @@ func findRecordEnd(content []byte, headerBytes, maxOffset int) (end int) {
 // the file, to which another store may have a hard link.
 func (d *damageTest) damageFile(directory string, olderContents map[string][]byte) {
 	paths, contents := readFiles(d.t, directory)
+	if d.isSoleValidator && filepath.Base(directory) == "payloads" {
+		// It would stop only at a later read of a payload file, when the intact store is too old to be put back.
+		paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Ext(path) == ".payloads" })
+	}
 	if logs := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return filepath.Ext(path) != ".log" }); d.random.IntN(2) == 0 && len(logs) > 0 {
 		paths = logs
 	}
