@@ -185,6 +185,8 @@ func (w *webSocket) sendClose(code int, reason string) {
 	defer w.cancel()
 	defer time.AfterFunc(shutdownTimeout, w.abortTransfers).Stop()
 	_ = w.frames.WriteControl(websocket.CloseMessage, websocket.FormatCloseMessage(code, reason), time.Time{}) // The connection is closed in any case.
+	// The frame may have joined the buffered replies of the writer.
+	_ = w.peer.flushWrites()
 }
 
 // drainReplies closes the connection once it has no message in progress, or when ctx ends.
@@ -223,7 +225,11 @@ func (w *webSocket) writeReplies() {
 		w.peer.bufferWrites(byteCount)
 		for index, reply := range replies {
 			for _, text := range reply.texts {
-				if w.ctx.Err() == nil && w.writeText(text) != nil {
+				if w.ctx.Err() != nil {
+					break
+				}
+				// After a close frame, sendClose ends the connection once it has flushed that frame.
+				if err := w.writeText(text); err != nil && !errors.Is(err, websocket.ErrCloseSent) {
 					w.cancel()
 				}
 			}
