@@ -11,6 +11,8 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/quarantine"
 	"github.com/pinchain/pinchain/internal/platform/process"
@@ -62,8 +64,9 @@ type StoppedValidator struct {
 	// HasBlocks is false if the data directory is empty, but for what a start takes from that copy.
 	HasBlocks bool
 
-	config Config
-	logger *slog.Logger
+	config   Config
+	payloads *payloadlog.Log
+	logger   *slog.Logger
 }
 
 // FindValidators returns the indexes of the validators with names.
@@ -80,8 +83,17 @@ func (v StoppedValidator) FindValidators(names []string) (indexes []quorum.Valid
 
 // PrepareResumption fails unless a network in which every validator has this data could extend its chain.
 func (v StoppedValidator) PrepareResumption() error {
+	executedHeight, err := execution.ReadLastHeight(v.config.BuildExecutionConfig(v.Network.Epochs.List()[0], nil, v.logger))
+	if err != nil {
+		return err
+	}
+	if missing := findMissingPayloads(v.payloads, executedHeight, v.Height); !missing.IsEmpty() {
+		return fmt.Errorf("the chain reaches block %d, but this node has executed %d blocks and lacks the payloads %d to %d, so it could give no receipt: "+
+			"if other validators hold them, start the node and let it catch up first; otherwise restore data_directory, derived_directory and %s "+
+			"from one backup of a node that was current; then repeat this command", v.Height, executedHeight, missing.First, missing.Last, v.config.getEpochCopyDirectory())
+	}
 	directory := v.config.getConsensusDirectory(v.Network.Epoch())
-	err := simplex.PrepareResumption(vfs.Default, directory, v.Network, v.Height+1-v.Network.GetFirstHeight(), v.logger)
+	err = simplex.PrepareResumption(vfs.Default, directory, v.Network, v.Height+1-v.Network.GetFirstHeight(), v.logger)
 	if errors.Is(err, simplex.ErrNotResumable) {
 		return fmt.Errorf("%s: %w, %d, so no block could follow it; the store is missing or older than the payload log, or the backup is of a node "+
 			"that was catching up, or of a follower of release 0.2.0 or earlier: do not start this node, but restore all of its directories "+
@@ -124,7 +136,7 @@ func PermitVoting(config Config, logger *slog.Logger, prepare func(StoppedValida
 	}
 	absentPeers, err := prepare(StoppedValidator{
 		Network: network, Names: v.locator.GetRoster(network).Names, Height: max(v.payloads.Last().Load().Height, network.GetFirstHeight()-1),
-		HasBlocks: hasOwnPayloads(v.payloads, network.GetFirstHeight()-1), config: config, logger: logger,
+		HasBlocks: hasOwnPayloads(v.payloads, network.GetFirstHeight()-1), config: config, payloads: v.payloads, logger: logger,
 	})
 	if err != nil {
 		return 0, err
@@ -137,4 +149,10 @@ func hasOwnPayloads(payloads *payloadlog.Log, parentHeight protocol.Height) bool
 	lastHeight, missingCount := payloads.Last().Load().Height, payloads.ListGaps().CountHeights()
 	isOnlyParent := lastHeight == parentHeight && missingCount > 0 && missingCount == uint64(lastHeight)-1
 	return lastHeight > 0 && !isOnlyParent
+}
+
+// findMissingPayloads returns the highest range above executedHeight and up to lastHeight that payloads lacks, which may be empty.
+func findMissingPayloads(payloads *payloadlog.Log, executedHeight, lastHeight protocol.Height) gaps.Range {
+	missing := payloads.ListGaps().AddRange(gaps.Range{First: payloads.Last().Load().Height + 1, Last: lastHeight}).GetHighest()
+	return gaps.Range{First: max(missing.First, executedHeight+1), Last: missing.Last}
 }

@@ -9,13 +9,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-func TestParentPayloadOfAnEpochIsNoBackup(t *testing.T) {
+func TestDataThatEndsBeforeTheParentPayloadOfAnEpochIsNoBackup(t *testing.T) {
 	const parentHeight = 5
 	network := protocoltest.NewFixture(t, 1).Network
 	payloads := []*protocol.SealedPayload{network.GenesisPayload()}
@@ -26,10 +27,14 @@ func TestParentPayloadOfAnEpochIsNoBackup(t *testing.T) {
 	require.NoError(t, err)
 	defer log.Close()
 	require.False(t, hasOwnPayloads(log, parentHeight))
+	require.Equal(t, gaps.Range{First: 1, Last: parentHeight}, findMissingPayloads(log, 0, parentHeight))
+	require.True(t, findMissingPayloads(log, 0, 0).IsEmpty())
 	require.NoError(t, log.SkipTo(payloads[parentHeight]))
 	require.False(t, hasOwnPayloads(log, parentHeight), "a start on an empty disk stores that payload")
 	require.NoError(t, log.BackfillPayloads(payloads[parentHeight-1:parentHeight]))
 	require.True(t, hasOwnPayloads(log, parentHeight))
+	require.Equal(t, gaps.Range{First: 2, Last: parentHeight - 2}, findMissingPayloads(log, 1, parentHeight))
+	require.True(t, findMissingPayloads(log, parentHeight-2, parentHeight).IsEmpty(), "execution has passed the gap")
 }
 
 func TestOnlyAKeyOutsideTheEpochGetsItsRecordBeforeAChange(t *testing.T) {

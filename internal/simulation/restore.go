@@ -42,7 +42,7 @@ func RunRestoreSeed(seed uint64, trace io.Writer) (outcome RestoreOutcome, err e
 	s := New(drawConfig(seed, []int{4, 4, 7, 1, 2, 3, 5, 10}[seed%8], trace))
 	for _, h := range s.hosts {
 		s.crashHost(h)
-		h.disk.logStatus = simplex.LogUnverified
+		h.disk.logStatus = simplex.LogUnused
 	}
 	s.startInRandomOrder(s.hosts)
 	if err := s.requireProgress(s.hosts); err != nil {

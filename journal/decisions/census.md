@@ -27,8 +27,10 @@ Three kinds of evidence let a validator skip the record, and [each lost receipts
 The advice about a pruned backup first named the validator with the highest finalization. All of them relay that certificate, so it named an arbitrary one. It now goes by the delivered height.
 
 The review's rule halted `TestRunningNodesChangeEpochs`. Three validators with new keys joined seven, of which one was down. Six had records, seven replies were required, and the census waited for the one that was down.
-No rule can tell that from three rollbacks beside three liars. So an unused key accepts less, but only while the epoch has no block: replies from more than n-q validators with records. Every certificate has a signer among them.
+No rule can tell that from three rollbacks beside three liars. So an unused key accepts less: replies from more than n-q validators with records. Every certificate has a signer among them.
 That is safe with any number of rollbacks and no liar, and as before with f rollbacks and liars together.
+That exception first applied only while the epoch had no block. A tester then halted a new network by a power loss at its first block, before one validator's first write and with another staying down. It now always applies.
+An operator who deletes `key.json.continuity/` after a rollback gets the stricter rule for lost votes.
 
 ## Evidence
 

@@ -56,6 +56,20 @@ type stores struct {
 	lastSyncTime   time.Time
 }
 
+// ReadLastHeight returns the height of the last stored block of a closed chain, or 0. It creates no store.
+func ReadLastHeight(config Config) (protocol.Height, error) {
+	storeConfig := config.buildBlockStoreConfig()
+	if isCreated, err := kvstore.IsCreated(cmp.Or(config.FS, vfs.Default), storeConfig.Directory); err != nil || !isCreated {
+		return 0, err
+	}
+	blocks, err := chainstore.Open(storeConfig)
+	if err != nil {
+		return 0, err
+	}
+	height, _, err := blocks.GetLastHeight()
+	return height, errors.Join(err, blocks.Close())
+}
+
 func openStores(config Config) (*stores, *derivedBlock, error) {
 	if err := checkMissingBlockStore(config); err != nil {
 		return nil, nil, err

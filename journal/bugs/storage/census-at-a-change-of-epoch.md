@@ -8,6 +8,8 @@ This was a regression. The key had no record until its first write, so it waited
 
 **Fix.** A node that answers the probe of `network check` as ready knows that the next epoch has not begun, so it writes the key's record then. The test is `TestOnlyAKeyOutsideTheEpochGetsItsRecordBeforeAChange`.
 
+The same halt at a new network's first block ended with the [lower number of replies](../../decisions/census.md#failed-attempts) for an unused key.
+
 **Cost.** A rollback to between that probe and the first vote now looks like a power loss, as every later one does. No rule can separate the two.
 
 ## Backups from both sides of a change never gave a block

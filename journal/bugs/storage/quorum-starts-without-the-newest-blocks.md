@@ -14,12 +14,12 @@
 **Fix.** They now only permit a [census](../../decisions/census.md): the validator waits for the height of every other one, and for the blocks up to there. `--absent` names exceptions.
 A validator that cannot get those blocks says whose backup to restore. No block is finalized meanwhile, so that step loses nothing.
 
-**Cost.** A new network starts only once all validators have, and about 0.5 s later. A validator with a new key that starts after its epoch's first block needs the same replies as one that has lost its disk.
+**Cost.** A new network starts only once all validators have, and about 0.5 s later.
 
-**Changed tests.** `TestFirstStartOfAKeyCompletesAQuorum` asserted the bug, and is now `TestFirstStartOfAKeyWaitsForAValidatorThatIsDown`. `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
-`TestPermittedValidatorsResumeFromBackupsOfDifferentAges`, `TestSnapshotFromRetiredKeysGivesNoAnswer` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.
+**Changed tests.** `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
+`TestFirstStartOfAKeyCompletesAQuorum`, `TestPermittedValidatorsResumeFromBackupsOfDifferentAges`, `TestSnapshotFromRetiredKeysGivesNoAnswer` and the liar of `TestRestoredValidatorBesideALiarDoesNotForkTheChain` name the validator that is down.
 `TestNoBlockPrecedesTheGenesisTime` starts all four validators instead of three.
 
 **Changed script.** That of the pruned backup expected a receipt without any further step. Its copy waits for the log's advice, requires that no block was finalized, follows the advice, and then requires the receipt.
 
-**Tests.** `TestRandomRestores`, `TestCensusWaitsForEveryValidatorThatIsNotAbsent`, `TestCensusWaitsForTheBlocksOfTheNewestBackup` and `TestCertificateWithAVoteOfAnUnusedKeyEndsItsCensus`.
+**Tests.** `TestRandomRestores`, `TestQuorumOfUnusedKeysWaitsForTheLastValidator`, `TestCensusWaitsForEveryValidatorThatIsNotAbsent`, `TestCensusWaitsForTheBlocksOfTheNewestBackup` and `TestCertificateWithAVoteOfAnUnusedKeyEndsItsCensus`.

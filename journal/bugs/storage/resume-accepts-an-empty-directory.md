@@ -6,4 +6,7 @@
 
 **Fix.** It looks at the payload log. The one payload that a start takes from that copy does not count either.
 
-**Test.** `TestParentPayloadOfAnEpochIsNoBackup`.
+**A sibling,** which another model tester found. The command also accepted data that ended long before the epoch: old directories beside a newer `key.json.epochs/`, or the backup of a node that had just learned of a change.
+The validators then finalized blocks that nobody could execute. It now refuses data that lacks any payload above its last executed block.
+
+**Test.** `TestDataThatEndsBeforeTheParentPayloadOfAnEpochIsNoBackup`.

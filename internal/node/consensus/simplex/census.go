@@ -56,7 +56,7 @@ func (m *Machine) advanceCensus() {
 		}
 	}
 	switch {
-	case len(report.SilentPeers) == 0 && len(report.PeersAhead) == 0, r.logStatus == LogUnverified && m.isEpochWithoutBlocks():
+	case len(report.SilentPeers) == 0 && len(report.PeersAhead) == 0, r.logStatus == LogUnused && m.hasReplyFromEveryQuorum():
 		r.boundLoss()
 		r.pollAt = m.now
 	case m.isDue(r.census.reportAt):
@@ -66,11 +66,11 @@ func (m *Machine) advanceCensus() {
 	}
 }
 
-// isEpochWithoutBlocks reports whether validators with records, of which every quorum has one, know no block. It lets new
-// validators join beside one that is down. To hide a block, those that signed it must lie, however many keys were rolled back.
-func (m *Machine) isEpochWithoutBlocks() bool {
+// hasReplyFromEveryQuorum reports whether the validators with records that have replied include a signer of every certificate. It lets
+// a key cast its first vote beside f validators that are down. To hide a block, those signers must lie, however many keys were rolled back.
+func (m *Machine) hasReplyFromEveryQuorum() bool {
 	p := m.recovery.poll
-	return m.notarized.View == 0 && p != nil && len(p.hasReplied)-1 > m.set.Size()-m.set.Quorum()
+	return p != nil && len(p.hasReplied)-1 > m.set.Size()-m.set.Quorum()
 }
 
 // FindNewestPeer requires PeersAhead. The result has caught up from its own backup, so a copy of that backup can too.

@@ -23,7 +23,7 @@ func (h *harness) isPollAnswered() bool {
 }
 
 func TestCensusWaitsForEveryValidatorThatIsNotAbsent(t *testing.T) {
-	for _, status := range []LogStatus{LogUnverified, LogPermitted} {
+	for _, status := range []LogStatus{LogUnverified, LogUnused, LogPermitted} {
 		h := newHarness(t, 7)
 		last := len(h.peers) - 1
 		h.restartWithStatus(status, h.peers[0])
@@ -57,12 +57,12 @@ func TestCensusWaitsForTheBlocksOfTheNewestBackup(t *testing.T) {
 	require.True(t, h.isPollAnswered())
 }
 
-func TestUnusedKeyJoinsAnEpochWithoutBlocksBesideAValidatorThatIsDown(t *testing.T) {
+func TestUnusedKeyNeedsRepliesFromOneMemberOfEveryQuorum(t *testing.T) {
 	for _, test := range []struct {
 		status        LogStatus
 		hasBlock      bool
 		expectedCount int
-	}{{LogUnverified, false, 4}, {LogUnverified, true, 7}, {LogPermitted, false, 7}} {
+	}{{LogUnused, false, 4}, {LogUnused, true, 4}, {LogUnverified, true, 7}, {LogPermitted, false, 7}} {
 		h := newHarness(t, 10)
 		_, ref := h.newBlock(firstView, genesisRef, "a")
 		h.restartWithStatus(test.status)
@@ -82,7 +82,7 @@ func TestCertificateWithAVoteOfAnUnusedKeyEndsItsCensus(t *testing.T) {
 	_, ref := h.newBlock(firstView, genesisRef, "a")
 	withOwnVote := *h
 	withOwnVote.peers = []quorum.ValidatorIndex{h.self, h.peers[0], h.peers[1]}
-	h.restartWithStatus(LogUnverified)
+	h.restartWithStatus(LogUnused)
 	for _, peer := range h.peers {
 		h.receiveMessage(peer, &Update{IsWaiting: true, Certificates: []*Certificate{withOwnVote.signCertificate(Ballot{Notarize, ref})}})
 	}

@@ -27,9 +27,15 @@ func (e *Engine) checkContinuity() error {
 	if e.continuity, err = continuity.Open(e.config.Continuity, e.config.Network.Epoch(), mark); err != nil {
 		return err
 	}
+	isKeyUnused, err := e.config.Continuity.MaySkipPermission(false)
+	if err != nil {
+		return err
+	}
 	switch {
 	case e.config.HasCompleteLog:
 		e.logStatus = LogComplete
+	case e.isFirstRecordDue && isKeyUnused:
+		e.logStatus, e.hasLostData = LogUnused, hasStoredLoss
 	case e.isFirstRecordDue:
 		e.logStatus, e.hasLostData = LogUnverified, hasStoredLoss
 	case e.continuity.GetLossCause() != nil:

@@ -236,11 +236,9 @@ func TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown(t *testing.T) {
 	c.expectHaltUntilRestart()
 }
 
-// A rollback revives the mark of an unused key, so the mark must not replace the reply of validator 2.
-func TestFirstStartOfAKeyWaitsForAValidatorThatIsDown(t *testing.T) {
+func TestFirstStartOfAKeyCompletesAQuorum(t *testing.T) {
 	for name, isKeyUnused := range map[string]bool{"with a record of the unused key": true, "without that record": false} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			c := newTestCluster(t, 4)
 			c.permitWithout(3)
 			c.startValidators(0, 1, 2)
@@ -252,14 +250,19 @@ func TestFirstStartOfAKeyWaitsForAValidatorThatIsDown(t *testing.T) {
 				return
 			}
 			c.startValidators(3)
-			isVoting := func() bool { return c.validators[3].engine.GetVotingState() == pinapi.VotingActive }
-			require.Never(t, isVoting, 3*time.Second, time.Millisecond, "validator 3 voted without the reply of validator 2")
-			c.cutPower(3)
-			require.NoError(t, c.validators[3].continuity.Permit(0, 2))
-			c.startValidators(3)
 			c.waitForBlocks(5, 0, 1, 3)
 		})
 	}
+}
+
+// A rollback to before their first votes leaves three validators in this state, and the fourth with the only copy of the chain.
+func TestQuorumOfUnusedKeysWaitsForTheLastValidator(t *testing.T) {
+	c := newTestCluster(t, 4)
+	c.startValidators(0, 1, 2)
+	isVoting := func() bool { return c.validators[0].engine.GetVotingState() == pinapi.VotingActive }
+	require.Never(t, isVoting, 3*time.Second, time.Millisecond)
+	c.startValidators(3)
+	c.waitForBlocks(5, 0, 1, 2, 3)
 }
 
 func TestBlockIsDeliveredOnlyAfterItsFinalizationIsOnDisk(t *testing.T) {

@@ -141,7 +141,7 @@ type ReportRecoveredBlock struct {
 // ReportLostVotes announces that the log lacks a vote of this validator.
 type ReportLostVotes struct{}
 
-// ReportCensus recurs while a validator with LogUnverified or LogPermitted waits for others.
+// ReportCensus recurs while a validator with LogUnverified, LogUnused or LogPermitted waits for others.
 type ReportCensus struct {
 	// Height is that of the last block which this validator could extend.
 	Height protocol.Height

@@ -15,9 +15,10 @@ const (
 	LogCurrent LogStatus = iota
 	// LogComplete was started in this process, together with the epoch. The validator votes at once.
 	LogComplete
-	// LogUnverified has no proof, but nothing shows a loss: the key is marked as unused, or an earlier release wrote the log.
-	// A rollback revives both, so the validator ends this status only as it would end LogLost, or by its census.
+	// LogUnverified was written by a release without proofs, and may be a backup. It ends as LogLost does, or by a census.
 	LogUnverified
+	// LogUnused is that of a key that is marked as unused, which a rollback revives. It is like LogUnverified, but needs fewer replies.
+	LogUnused
 	// LogPermitted is like LogUnverified, but the operator has accepted any loss, so a certificate that shows one changes nothing.
 	LogPermitted
 	// LogLost may lack any vote. Only a poll of other validators ends this status.
@@ -27,7 +28,9 @@ const (
 )
 
 // needsCensus reports whether a word from every validator can end s. The log is not written meanwhile, which would use up the permission or the mark.
-func (s LogStatus) needsCensus() bool { return s == LogUnverified || s == LogPermitted }
+func (s LogStatus) needsCensus() bool {
+	return s == LogUnverified || s == LogUnused || s == LogPermitted
+}
 
 // hasUnboundedLoss reports whether the validator may have signed certificates that it does not know. Its reply then counts in no poll.
 func (s LogStatus) hasUnboundedLoss() bool { return s == LogLost || s.needsCensus() }
@@ -90,7 +93,7 @@ func (m *Machine) advanceRecovery() {
 // boundLoss follows a complete census, or a poll.
 func (r *recovery) boundLoss() {
 	switch r.logStatus {
-	case LogUnverified:
+	case LogUnverified, LogUnused:
 		r.logStatus = LogCurrent
 	case LogPermitted, LogLost:
 		r.logStatus = logLossBounded
@@ -113,7 +116,7 @@ func (m *Machine) getPollThreshold() int {
 // detectLostVote restarts the recovery if certificate proves the disk old: a vote is logged before it is sent.
 func (m *Machine) detectLostVote(certificate *Certificate) {
 	r := &m.recovery
-	isLossUnexpected := r.isActive && (r.logStatus == LogCurrent || r.logStatus == LogUnverified)
+	isLossUnexpected := r.isActive && (r.logStatus == LogCurrent || r.logStatus == LogUnverified || r.logStatus == LogUnused)
 	if isLossUnexpected && certificate.Kind.isForBlock() && certificate.View > r.loggedView && slices.Contains(certificate.Votes.ListSigners(), m.self) {
 		r.logStatus, r.hasLostData = LogLost, true
 		m.emit(ReportLostVotes{})
