@@ -72,6 +72,10 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	defer cancel()
 	whole := nodeRequest{body: body, route: routeAnyNode, forwardedFor: listForwarders(request), nodeOffset: int(offset) % len(p.nodes)}
 	whole.calls, whole.isBatch = decodeCalls(body)
+	// A healthy node holds a synchronous send too, so its silence shows nothing that would justify the slot of an abandoned one.
+	if clientCtx, isLimited := ctx.Value(clientContextKey{}).(context.Context); isLimited && slices.ContainsFunc(whole.calls, isSynchronousSend) {
+		defer context.AfterFunc(clientCtx, cancel)()
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	if segments := splitByRoute(whole, len(p.nodes)); len(segments) > 1 {
 		err = p.forwardSegments(ctx, writer, segments)

@@ -1,9 +1,11 @@
 package portal
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -61,5 +63,17 @@ func TestSendWithoutAnyReplyHasAnUnknownOutcome(t *testing.T) {
 		send := encodeCall(1, "eth_sendRawTransactionSync", "0x01")
 		require.Contains(t, newFakeNetwork(t, fakeNode{err: io.EOF}).postBody(send), `"code":4`)
 		require.Contains(t, newFakeNetwork(t, fakeNode{err: errConnectionRefused}).postBody(send), "no node of the portal answers")
+	})
+}
+
+func TestAbandonedSynchronousSendReleasesItsSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newFakeNetwork(t, fakeNode{delay: time.Hour}, fakeNode{delay: time.Hour})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/rpc", strings.NewReader(encodeCall(1, "eth_sendRawTransactionSync", "0x01")))
+		startTime := time.Now()
+		newSlotLimiter(network.proxy, nil).ServeHTTP(httptest.NewRecorder(), request)
+		require.Equal(t, time.Second, time.Since(startTime))
 	})
 }

@@ -21,6 +21,9 @@ type slotLimiter struct {
 	releases chan struct{}
 }
 
+// clientContextKey selects, in the context that a slotLimiter passes on, the context that ends when the client leaves.
+type clientContextKey struct{}
+
 // newSlotLimiter gives next a request context that ends only if the slot is revoked. A request continues after its client
 // has left, because otherwise clients with short timeouts would keep the portal at a silent node.
 func newSlotLimiter(next http.Handler, trustedProxies jsonrpc.TrustedProxies) *slotLimiter {
@@ -31,7 +34,7 @@ func newSlotLimiter(next http.Handler, trustedProxies jsonrpc.TrustedProxies) *s
 }
 
 func (l *slotLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	ctx, revoke := context.WithCancel(context.WithoutCancel(request.Context()))
+	ctx, revoke := context.WithCancel(context.WithValue(context.WithoutCancel(request.Context()), clientContextKey{}, request.Context()))
 	defer revoke()
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // The zero address stands for a listener without IP addresses.
 	lease := l.quota.NewLease(l.clients.NewClient(l.trustedProxies.FindClientAddress(remote.Addr(), request.Header)), revoke)

@@ -10,6 +10,6 @@
 
 **Elsewhere.** The same held for a lost reply, for a retryable error with the hash, for a slow refusal by the first node after the second had accepted, and for sends in a batch.
 
-**Cost.** A true refusal becomes code 4 while a node hangs, after 10 s, or 60 s for a synchronous send. A waiting send holds one of the portal's slots for longer.
+**Cost.** A true refusal becomes code 4 while a node hangs, after 10 s, or 60 s for a synchronous send. A waiting send holds one of the portal's slots for longer, so it ends when its caller leaves.
 
 **Tests.** `internal/portal/sends_test.go`.
