@@ -30,7 +30,10 @@ func (s *Set) DeliverTransactions(ctx context.Context, id ID, transactions []*wi
 	}
 	baseNonce := deliveryNonceFlag | rand.Uint64()>>2
 	for sentCount := 0; processedCount < len(transactions); {
-		for ; sentCount < min(len(transactions), processedCount+deliveryWindow); sentCount++ {
+		// A disconnect can discard the pongs in flight. The window grows with the acknowledged count, so that half of what
+		// the peer has processed is acknowledged by then.
+		window := min(max(processedCount, deliveryPingInterval), deliveryWindow)
+		for ; sentCount < min(len(transactions), processedCount+window); sentCount++ {
 			messages := []wire.Message{transactions[sentCount]}
 			if sentCount == 0 {
 				entry := relayEntry{txid: transactions[0].TxHash(), transaction: transactions[0]}
