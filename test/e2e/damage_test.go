@@ -174,23 +174,19 @@ func findRecordEnd(content []byte, headerBytes, maxOffset int) (end int) {
 
 // damageFile takes a write-ahead log in half of the cases, because those have the latest records. It replaces
 // the file, to which another store may have a hard link.
-func (d *damageTest) damageFile(directory string, olderContents map[string][]byte) {
+func (d *damageTest) damageFile(directory string, olderContents map[string][]byte) (path string) {
 	paths, contents := readFiles(d.t, directory)
-	if d.isSoleValidator && filepath.Base(directory) == "payloads" {
-		// It would stop only at a later read of a payload file, when the intact store is too old to be put back.
-		paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Ext(path) == ".payloads" })
-	}
 	if logs := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return filepath.Ext(path) != ".log" }); d.random.IntN(2) == 0 && len(logs) > 0 {
 		paths = logs
 	}
 	// Each case draws equally many numbers, although the files vary between runs.
-	path := paths[int(d.random.Float64()*float64(len(paths)))]
+	path = paths[int(d.random.Float64()*float64(len(paths)))]
 	content, older := contents[path], olderContents[path]
 	require.NoError(d.t, os.Remove(path))
 	switch length, kind := int(d.random.Float64()*float64(len(content))), d.random.IntN(4); {
 	case kind == 0:
 		d.t.Logf("deleting %s", path)
-		return
+		return path
 	case kind == 1:
 		content = content[:length]
 	case kind == 2 && !bytes.Equal(content, older):
@@ -205,6 +201,7 @@ func (d *damageTest) damageFile(directory string, olderContents map[string][]byt
 	}
 	d.t.Logf("replacing the %d bytes of %s by %d", len(contents[path]), path, len(content))
 	require.NoError(d.t, os.WriteFile(path, content, 0o600))
+	return path
 }
 
 func (d *damageTest) runRound(store string) {
@@ -218,17 +215,23 @@ func (d *damageTest) runRound(store string) {
 	d.killValidator(d.index)
 	intactDirectory := d.t.TempDir()
 	copyFiles(d.t, directory, intactDirectory)
-	d.damageFile(directory, olderContents)
+	path := d.damageFile(directory, olderContents)
 	d.startValidator(d.index)
-	if d.waitForRepairOrStop() {
+	switch isRunning := d.waitForRepairOrStop(); {
+	case !isRunning:
+		d.killValidator(d.index)
+		log := strings.TrimSpace(d.readLog(d.index))
+		d.t.Log("the node stopped: ", log[strings.LastIndexByte(log, '\n')+1:])
+		// The other stores must not have suffered.
+		require.NoError(d.t, os.RemoveAll(directory))
+		copyFiles(d.t, intactDirectory, directory)
+	case d.isSoleValidator && filepath.Ext(path) == ".payloads":
+		// It has not read that payload yet, and would stop in a later round.
+		d.killValidator(d.index)
+		require.NoError(d.t, os.Rename(filepath.Join(intactDirectory, filepath.Base(path)), path))
+	default:
 		return
 	}
-	d.killValidator(d.index)
-	log := strings.TrimSpace(d.readLog(d.index))
-	d.t.Log("the node stopped: ", log[strings.LastIndexByte(log, '\n')+1:])
-	// The other stores must not have suffered.
-	require.NoError(d.t, os.RemoveAll(directory))
-	copyFiles(d.t, intactDirectory, directory)
 	d.startValidator(d.index)
 	require.True(d.t, d.waitForRepairOrStop(), "the node stopped with its intact store")
 }
