@@ -11,7 +11,7 @@ No scenario file, seed or benchmark mix changed. The table omits changes that on
 | Vault invariants: withdrawals | Any revert with `CoverageUnknown` passed | Weaker; restored. The call is repeated after a complete pass. |
 | Commands against a lying node | They ran at contract versions 3 and 5, no longer at 4 | Weaker; restored |
 | `TestSignedPaymentHasTheFeeRateOfItsCreation` | The cold keys replaced the signers | Weaker; restored. It has both. |
-| `TestNodeWithAnyDamagedFileRepairsItselfOrStops` | It no longer damages a payload file of the sole validator | Weaker; not restored |
+| `TestNodeWithAnyDamagedFileRepairsItselfOrStops` | It no longer damaged a payload file of the sole validator | Weaker; restored. Such a file is put back after its round. |
 | Path case "5 leaders hang while bots outbid everyone" | Its expected failure is gone, although other seeds fail | Stricter at its seed. A second case restores the expected failure. |
 | Fault injector | A lie that lacks evidence postpones later lies | Justified: a run that used to pass is unchanged. The windows do not move, so a postponed lie can meet the next window's limits instead of its own. |
 | `failover`, `catchup` | 12 cores instead of 8; evidence from the log and from healthy validators; a later term's resignation counts | Justified: load, limits and minimum counts are unchanged, and the index must still be behind. |
