@@ -17,7 +17,7 @@ An entry describes the code and the measurements of its time. [The manual](../do
 | Storage and recovery | [Disk faults](decisions/disk-faults.md), [snapshots](decisions/snapshots.md), [replay](decisions/replay-route.md), [history on disk](decisions/history-storage.md), [payload files](decisions/payload-files.md), [data that only peers hold](decisions/peer-held-data.md), [the continuity record](decisions/continuity-record.md), [missing history](decisions/history-inventory.md), [catch-up times](measurements/catch-up.md), [a start without a continuity record](decisions/census.md) |
 | Dolmen Lend | [The contract](decisions/dolmen-lend.md), [custodian and verifier](decisions/custodian-and-verifier.md), [key rotation](decisions/key-rotation.md), [queries at one height](decisions/lend-snapshots.md), [contract version 4](decisions/lend-version-4.md), [its review](measurements/review-of-lend-version-4.md), [signers and children](decisions/signers-and-children.md), [new borrowers](decisions/new-borrowers.md), [the liquidator](decisions/liquidator.md), [contract version 5](decisions/lend-version-5.md), [the services against their dependencies](decisions/service-dependencies.md), [resuming after pruned headers](decisions/resume-after-pruned-gap.md), [outcomes in the portal](decisions/portal-outcomes.md) |
 | Operations | [Setup and monitoring](decisions/operations.md), [shared plumbing](decisions/shared-plumbing.md), [single runs that the manual used to report](measurements/single-runs-from-the-manual.md), [a first reader follows the manual](measurements/first-reader.md), [the upgrade to 0.2.0](measurements/upgrade-to-0.2.0.md) |
-| Testing | [Simulator](decisions/simulator.md), [benchmark](decisions/benchmark.md), [promise checker](decisions/promise-checker.md), [fault injection](decisions/faults.md), [lying validators](decisions/lying-validators.md), [hostile users](decisions/benchmark-users.md), [coverage of the checker](measurements/checker-coverage.md), [Byzantine leaders](decisions/leader-faults.md), [test time](measurements/test-time.md), [cost of the fixes](measurements/cost-of-fixes.md), [the testers' scripts](measurements/reproducer-runs.md), [the mission on one machine](measurements/mission-runs.md), [the release's scenarios on one machine](measurements/release-scenarios-on-one-machine.md), [simulation of the transaction path](decisions/transaction-path-simulation.md), [traffic streams](decisions/traffic-streams.md), [a lie test of one term](decisions/single-term-lie-test.md) (rejected), [review of replaced tests](measurements/review-of-replaced-tests.md), [of the transaction path and execution](measurements/review-of-the-transaction-path-and-execution.md), [attempts to break the restore and read rules](measurements/attempts-to-break-the-restore-and-read-rules.md), [and history, anchors and queries](measurements/attempts-to-break-history-anchors-and-queries.md), [rules version 4 on real processes](measurements/version-4-on-real-processes.md), [review of the adaptive faults](measurements/review-of-adaptive-faults.md), [review before the release](measurements/review-before-the-release.md), [independent check of 0.2.0](measurements/independent-check-of-0.2.0.md) |
+| Testing | [Simulator](decisions/simulator.md), [benchmark](decisions/benchmark.md), [promise checker](decisions/promise-checker.md), [fault injection](decisions/faults.md), [lying validators](decisions/lying-validators.md), [hostile users](decisions/benchmark-users.md), [coverage of the checker](measurements/checker-coverage.md), [Byzantine leaders](decisions/leader-faults.md), [test time](measurements/test-time.md), [cost of the fixes](measurements/cost-of-fixes.md), [the testers' scripts](measurements/reproducer-runs.md), [the mission on one machine](measurements/mission-runs.md), [the release's scenarios on one machine](measurements/release-scenarios-on-one-machine.md), [simulation of the transaction path](decisions/transaction-path-simulation.md), [traffic streams](decisions/traffic-streams.md), [a lie test of one term](decisions/single-term-lie-test.md) (rejected), [review of replaced tests](measurements/review-of-replaced-tests.md), [of the transaction path and execution](measurements/review-of-the-transaction-path-and-execution.md), [attempts to break the restore and read rules](measurements/attempts-to-break-the-restore-and-read-rules.md), [and history, anchors and queries](measurements/attempts-to-break-history-anchors-and-queries.md), [rules version 4 on real processes](measurements/version-4-on-real-processes.md), [review of the adaptive faults](measurements/review-of-adaptive-faults.md), [review before the release](measurements/review-before-the-release.md), [independent check of 0.2.0](measurements/independent-check-of-0.2.0.md); after 0.2.0: [testers](measurements/testers-after-0.2.0.md), [changed tests](measurements/review-of-tests-changed-after-0.2.0.md), [cost of the fixes](measurements/cost-of-the-fixes-after-0.2.0.md) |
 | The lender's worst day | [150 machines at dc017e0](measurements/full-scale-at-dc017e0.md), [the CPU roofline](measurements/cpu-roofline.md), [review of the transaction path and custody](decisions/transaction-path-review.md), [lanes](decisions/transaction-lanes.md), [four validators against dc017e0](measurements/four-validators-against-dc017e0.md), [attempts to break wallets and queries by address](measurements/attempts-to-break-wallets-and-address-queries.md), [one hour with random faults](measurements/one-hour-soak.md) |
 
 ## Bugs

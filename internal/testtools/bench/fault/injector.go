@@ -113,10 +113,11 @@ func (i *Injector) Run(ctx context.Context, clock load.Clock) ([]Observation, er
 	initialOffset := clock.GetOffset()
 	for index, fault := range i.Schedule.faults {
 		observations[index] = Observation{Name: fault.Name, Evidence: Evidence{}}
-		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index], liesEnded: make(chan struct{})}
+		run := &faultRun{Injector: i, Fault: fault, clock: clock, observation: &observations[index], liesEnded: make(chan struct{}), absenceBegan: make(chan struct{})}
 		if fault.getStart() >= initialOffset && clock.WaitUntil(ctx, fault.getStart()) {
 			i.Logger.Info("fault", "name", fault.Name, "kind", fault.Kind, "at", fault.At, "duration", fault.Duration, "validators", fault.validators)
 			run.predecessors = slices.DeleteFunc(slices.Clone(started), func(earlier *faultRun) bool { return !i.isSingleHost() || !fault.waitsFor(earlier.Fault) })
+			run.neededAbsences = slices.DeleteFunc(slices.Clone(started), func(earlier *faultRun) bool { return !fault.needsAbsenceOf(earlier.Fault) })
 			started = append(started, run)
 			runs.Go(func() { run.applyLocalPart(ctx) })
 		}
@@ -144,6 +145,12 @@ type faultRun struct {
 	liesEnded     chan struct{}
 	liesEndOffset time.Duration
 	endOnce       sync.Once
+	// absenceBegan is closed once the local validators of a rejoin are down, or the run has ended. neededAbsences has the runs
+	// for whose absenceBegan this one waits.
+	absenceBegan   chan struct{}
+	absenceOnce    sync.Once
+	stoppedCount   atomic.Int32
+	neededAbsences []*faultRun
 
 	mutex       sync.Mutex
 	observation *Observation
@@ -153,6 +160,7 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer r.endLies()
+	defer r.beginAbsence()
 	isCoordinator := r.Simulator != nil
 	if r.handover != nil && len(r.Validators) > 0 {
 		background.Go(func() {
@@ -167,6 +175,7 @@ func (r *faultRun) applyLocalPart(ctx context.Context) {
 		r.addError(r.targetLeaders(ctx))
 	}
 	r.clock.WaitUntil(ctx, r.At.Duration)
+	r.waitForAbsences(ctx)
 	start := record.Now()
 	switch action := r.action.(type) {
 	case processAction:

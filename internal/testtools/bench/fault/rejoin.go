@@ -86,6 +86,7 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	defer endVoteLoss()
 	start := record.Now()
 	stopped, err := a.stopValidator(ctx, run, validator)
+	run.recordStop()
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
 		return err
 	}
