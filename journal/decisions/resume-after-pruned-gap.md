@@ -11,6 +11,6 @@
 | Trust a block that all nodes report | One honest node suffices, but a service with one node would rest on that node alone. |
 | **All nodes have pruned the gap, and each links all anchors of the last 18 Bitcoin blocks** | Chosen. A false history needs a quorum's keys, every node of the service, and 18 blocks without an anchor of the true history. With the first and the last, the thief could have extended the last anchor anyway. |
 
-Repetitions of earlier anchors do not count as recent, because anyone can publish them. The window is twice the superfinal depth, so that it has anchors that are deep and anchors that are not, and stays below the 30 blocks that the manual asks nodes to keep.
+Repetitions of earlier anchors do not count as recent, because anyone can publish them. Nor does a pending anchor at or below the last accepted height, whose original may have been dropped from the state; it says nothing about the gap. The window is twice the superfinal depth, so that it has anchors that are deep and anchors that are not, and stays below the 30 blocks that the manual asks nodes to keep.
 
 **Not solved.** A dead node prevents the resumption until it is removed from `--rpc`. Counting it as a vote for nothing would let a liar decide alone whenever the honest node is down.

@@ -288,6 +288,21 @@ func TestServicesResumeAfterALongAbsenceBesidePrunedNodes(t *testing.T) {
 	f.requirePayment(outpoint)
 }
 
+func TestRepetitionOfADroppedAnchorDoesNotPreventTheResumption(t *testing.T) {
+	f := newFixture(t)
+	for range 4 {
+		f.AnchorHead()
+	}
+	f.runRounds()
+	old := f.custodian.tracker.Accepted[0].Checkpoint
+	f.custodian.tracker.Accepted = f.custodian.tracker.Accepted[1:] // As PruneAnchors does once the anchor is two intervals old.
+	f.skipPrunedGap()
+	script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: old, Certificate: f.SignCertificate(old.Statement(), len(f.Signers))})
+	f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+	f.runRounds()
+	require.Greater(t, f.custodian.tracker.TrustedBlock.Height, old.Height)
+}
+
 func TestPayoutWhoseAnchorIsSkippedIsStillOverdue(t *testing.T) {
 	f := newFixture(t)
 	_, outpoint := f.creditDeposit()

@@ -82,6 +82,10 @@ func (t *Tracker) listRecentBlocks(ctx context.Context, node verify.EpochSource)
 	if err != nil {
 		return nil, err
 	}
+	// PruneAnchors drops old originals, so only its height identifies the repetition of one. Such an anchor says nothing about the gap.
+	if count := len(t.Accepted); count > 0 {
+		trial.Pending = slices.DeleteFunc(trial.Pending, func(a verify.Anchor) bool { return a.Height <= t.Accepted[count-1].Height })
+	}
 	isSeen, recentBlockCount := make(map[protocol.Checkpoint]bool), recentDepthFactor*bitcoin.Height(t.config.Network.External.SuperfinalDepth())
 	for _, anchor := range slices.Concat(trial.Accepted, trial.Pending) {
 		if anchor.Unverified == nil && !isSeen[anchor.Checkpoint] {
