@@ -3,6 +3,7 @@
 // Invariants:
 //   - A request names only a receipt and a payout. The signed transaction comes from the contract's event in that receipt.
 //   - That receipt is verified, and its block is superfinal by the signer's own scan of the external chain.
+//   - A payment that is mined in that scan is refused, so repeating old payouts cannot exhaust the daily limit.
 //   - The charge against the daily limit is on disk before the key store is asked.
 package signer
 
@@ -78,6 +79,7 @@ type state struct {
 	Contract    common.Address
 	Cursor      chainreader.Cursor
 	Anchors     verify.State
+	Spends      spendIndex
 }
 
 // Service is safe for concurrent use.
@@ -123,6 +125,9 @@ func New(config Config) (_ *Service, err error) {
 		return nil, err
 	} else if !isLoaded {
 		s.state = &state{GenesisHash: s.Network.GenesisHash, Contract: s.Deployment.Lend, Cursor: chainreader.NewCursor(s.Network.External.Pin())}
+	}
+	if len(s.state.Spends.Cursor.Locator) == 0 { // A new state has no index, and neither has that of release 0.2.0.
+		s.state.Spends.Cursor = chainreader.NewCursor(s.Network.External.Pin())
 	}
 	if s.tracker, err = finality.NewTracker(s.Config.Config, &s.state.Anchors); err != nil {
 		return nil, err
@@ -197,13 +202,21 @@ func (s *Service) RunRound(ctx context.Context) {
 		if s.status.syncErr = errors.Join(scanErr, nodeErr); s.status.syncErr == nil {
 			s.status.syncTime = time.Now()
 		}
+		s.rebuildSpendIndex(ctx)
 		s.logProblems()
 		return nil
 	})
 }
 
 func (s *Service) scanChain(ctx context.Context) error {
-	tip, err := s.Chain.Scan(ctx, &s.state.Cursor, s.tracker)
+	scanners, isIndexCurrent := scannerGroup{s.tracker}, s.state.isSpendIndexCurrent()
+	if isIndexCurrent {
+		scanners = append(scanners, &s.state.Spends)
+	}
+	tip, err := s.Chain.Scan(ctx, &s.state.Cursor, scanners)
+	if isIndexCurrent {
+		s.state.Spends.Cursor = s.state.Cursor
+	}
 	if tip != nil && tip.Height() != s.status.externalHeight {
 		s.status.externalHeight, s.status.tipTime = tip.Height(), time.Now()
 		s.ledger.SetChainTime(tip.ComputeMedianTime())
@@ -275,6 +288,8 @@ func (s *Service) signPayment(ctx context.Context, payment lend.Payment) ([]byte
 		return nil, err
 	} else if !spend.Scheme.Keys.HasKey(s.Key.PublicKey) {
 		return nil, fmt.Errorf("the signer's key is not in key version %d", payment.KeyVersion)
+	} else if height, isSpent := s.state.Spends.HeightByOutpoint[payment.GetOutpoint()]; isSpent {
+		return nil, fmt.Errorf("payout %d: %w at external height %d", payment.Index, errDepositSpent, height)
 	} else if err := s.keyStoreErrors[txid]; err != nil {
 		return nil, err
 	}

@@ -190,6 +190,33 @@ func TestDailyLimitOutlastsARestartAndCountsEachPaymentOnce(t *testing.T) {
 	}
 }
 
+func TestPaymentOfASpentDepositIsRefusedWithoutACharge(t *testing.T) {
+	f := newFixture(t)
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	forkPoint := f.Pin
+	f.MineBlocks(int(f.Network.External.PinLag)+1, payment.Transaction)
+	f.chain.SetTip(f.Pin)
+	restartWithState := func() {
+		require.NoError(t, f.service.saveState())
+		f.restartSigner()
+	}
+	require.ErrorIs(t, f.requestSignature(payment), errDepositSpent)
+	restartWithState()
+	require.ErrorIs(t, f.requestSignature(payment), errDepositSpent)
+
+	f.service.state.Spends = spendIndex{} // As in the state of release 0.2.0.
+	restartWithState()
+	f.service.RunRound(t.Context())
+	require.True(t, f.service.state.isSpendIndexCurrent())
+	require.ErrorIs(t, f.requestSignature(payment), errDepositSpent)
+	require.Zero(t, f.service.publishedStatus.Load().dailyOutflow)
+
+	f.chain.SetTip(f.External.MineEmptyBlocks(forkPoint, int(f.Network.External.PinLag)+2))
+	f.service.RunRound(t.Context())
+	require.NoError(t, f.requestSignature(payment))
+}
+
 func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {
 	const fee = 1000
 	f := newFixture(t)
