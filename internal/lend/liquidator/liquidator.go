@@ -113,7 +113,8 @@ func (r *round) planSeizures(ctx context.Context) (*plan, error) {
 	balance, balanceErr := r.Client.GetBalance(ctx, r.Client.Address())
 	price, priceErr := r.Client.GetPrice(ctx)
 	risk, riskErr := r.Client.GetParameters(ctx)
-	if err := errors.Join(balanceErr, priceErr, riskErr); err != nil {
+	isDisputed, disputeErr := r.Client.IsPriceDisputed(ctx)
+	if err := errors.Join(balanceErr, priceErr, riskErr, disputeErr); err != nil {
 		return nil, err
 	}
 	p := &plan{terms: terms{price.Price, risk}, minRepayment: r.MinRepayment, budget: new(big.Int).Set(balance)}
@@ -136,6 +137,9 @@ func (r *round) planSeizures(ctx context.Context) (*plan, error) {
 	}
 	if price.Age > uint64(risk.MaxPriceAge) {
 		r.problems = append(r.problems, "the contract's price is stale")
+	}
+	if isDisputed {
+		r.problems = append(r.problems, "the contract's price is disputed, so liquidations are stopped")
 	}
 	if len(refused) > 0 {
 		r.problems = append(r.problems, fmt.Sprintf("%d positions stay liquidatable after a refused seizure, including %s: %s", len(refused), refused[0], r.refusals[refused[0]]))

@@ -148,6 +148,16 @@ func TestIdleLiquidatorReportsAFrozenNodeAStalePriceAndMissingGas(t *testing.T) 
 	require.Equal(t, []string{"the contract's price is stale"}, report.Problems)
 }
 
+func TestIdleLiquidatorReportsADisputedPrice(t *testing.T) {
+	f := newFixture(t)
+	f.runHealthyRound()
+	_, err := f.operator.SetPrice(t.Context(), lend.NewAmount(10))
+	require.True(t, lend.IsRevert(err, "PriceChangeTooLarge"), err)
+	report, err := f.liquidator.RunRound(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{"the contract's price is disputed, so liquidations are stopped"}, report.Problems)
+}
+
 // addEmptyPositions lists count further accounts, each with a deposit and no debt.
 func (f *fixture) addEmptyPositions(count int) {
 	var outputs []*wire.TxOut
