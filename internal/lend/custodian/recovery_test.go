@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // renewAnnouncements runs the rounds in which the custodian gives up on old announcements, and makes the new ones superfinal.
@@ -288,6 +289,28 @@ func TestServicesResumeAfterALongAbsenceBesidePrunedNodes(t *testing.T) {
 	f.requirePayment(outpoint)
 }
 
+func (f *fixture) mineAnchor(checkpoint protocol.Checkpoint) {
+	script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: checkpoint, Certificate: f.SignCertificate(checkpoint.Statement(), len(f.Signers))})
+	f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+}
+
+// The first anchor of a checkpoint in the gap counts as recent, however old that checkpoint is.
+func TestLateAnchorOfAPrunedBlockDoesNotDelayTheResumption(t *testing.T) {
+	f := newFixture(t)
+	f.AnchorHead()
+	f.runRounds()
+	head := f.Chain.Head().Load()
+	f.MineBlocks(1)
+	f.AnchorHead()
+	f.PruneHistory()
+	for range 5 {
+		f.AnchorHead()
+	}
+	f.mineAnchor(protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()})
+	f.runRounds()
+	knownbug.ExpectFailure(t, "Should not be zero", func(t testing.TB) { require.NotZero(t, f.custodian.tracker.TrustedBlock) })
+}
+
 func TestRepetitionOfADroppedAnchorDoesNotPreventTheResumption(t *testing.T) {
 	f := newFixture(t)
 	for range 4 {
@@ -297,8 +320,7 @@ func TestRepetitionOfADroppedAnchorDoesNotPreventTheResumption(t *testing.T) {
 	old := f.custodian.tracker.Accepted[0].Checkpoint
 	f.custodian.tracker.Accepted = f.custodian.tracker.Accepted[1:] // As PruneAnchors does once the anchor is two intervals old.
 	f.skipPrunedGap()
-	script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: old, Certificate: f.SignCertificate(old.Statement(), len(f.Signers))})
-	f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+	f.mineAnchor(old)
 	f.runRounds()
 	require.Greater(t, f.custodian.tracker.TrustedBlock.Height, old.Height)
 }
@@ -326,9 +348,7 @@ func TestNoResumptionWithoutEveryNodeOrBesideASecondHistory(t *testing.T) {
 			f.restartWithState()
 		},
 		"recent anchor of a second history": func(f *fixture) {
-			forged := protocol.Checkpoint{Height: f.GetHeadPayload().Height - 1, BlockHash: common.MaxHash}
-			script := anchorscript.NewCodec(f.Network).EncodeScript(protocol.CertifiedCheckpoint{Checkpoint: forged, Certificate: f.SignCertificate(forged.Statement(), len(f.Signers))})
-			f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
+			f.mineAnchor(protocol.Checkpoint{Height: f.GetHeadPayload().Height - 1, BlockHash: common.MaxHash})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

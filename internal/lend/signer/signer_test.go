@@ -30,6 +30,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/spending"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const coin = 100_000_000
@@ -215,6 +216,19 @@ func TestPaymentOfASpentDepositIsRefusedWithoutACharge(t *testing.T) {
 	f.chain.SetTip(f.External.MineEmptyBlocks(forkPoint, int(f.Network.External.PinLag)+2))
 	f.service.RunRound(t.Context())
 	require.NoError(t, f.requestSignature(payment))
+}
+
+// The spend index has only transactions with the form of a payment.
+func TestPaymentOfAStolenDepositIsRefused(t *testing.T) {
+	f := newFixture(t)
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	theft := payment.Transaction.Copy()
+	theft.TxOut = theft.TxOut[:1]
+	f.MineBlocks(int(f.Network.External.PinLag)+1, theft)
+	f.chain.SetTip(f.Pin)
+	err := f.requestSignature(payment)
+	knownbug.ExpectFailure(t, "but got nil", func(t testing.TB) { require.ErrorIs(t, err, errDepositSpent) })
 }
 
 func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {
