@@ -3,6 +3,7 @@ import { type Client, type Hash, type Hex, keccak256 } from "viem";
 import { decodeHeader } from "./blocks.js";
 import { type CheckpointStore, openDefaultStore } from "./checkpointStore.js";
 import { MissingEpochError, RetiredEpochError, WrongNetworkError } from "./errors.js";
+import { FailureTracker } from "./failures.js";
 import { pinActions } from "./pinActions.js";
 import { decodeReceiptProof, type VerifiedReceipt } from "./receiptProof.js";
 import { isPruned } from "./retry.js";
@@ -139,11 +140,14 @@ export function receiptActions(
       await new ReceiptReader(nodeClient, verifier).syncEpochs().finally(storeNewEpochs);
       checkedNodes.add(node);
     };
-    const buildPoll = (hash: Hash, method: string, parameter: Hex) => async (nodeClient: Client, node: NodeConnection) => {
+    const pollReceipt = async (
+      nodeClient: Client,
+      node: NodeConnection,
+      hash: Hash,
+      requestProof = () => callMethod<string | null>(nodeClient, "pin_getReceiptProof", hash),
+    ) => {
       if (!checkedNodes.has(node)) await syncEpochs(nodeClient, node);
-      return new ReceiptReader(nodeClient, verifier)
-        .requestReceipt(hash, () => callMethod<string | null>(nodeClient, method, parameter))
-        .finally(storeNewEpochs);
+      return new ReceiptReader(nodeClient, verifier).requestReceipt(hash, requestProof).finally(storeNewEpochs);
     };
     return {
       /**
@@ -155,18 +159,27 @@ export function receiptActions(
         if (results.every((result) => result.status === "rejected")) throw results[0].reason;
       },
       /** Returns null if the node reports no receipt. That absence is not proven. */
-      getVerifiedReceipt: ({ hash }: { hash: Hash }) => buildPoll(hash, "pin_getReceiptProof", hash)(client, connection),
+      getVerifiedReceipt: ({ hash }: { hash: Hash }) => pollReceipt(client, connection, hash),
       /** For a transaction that a wallet has sent. A reverted transaction has a receipt too. */
       waitForVerifiedReceipt: ({ hash, ...options }: { hash: Hash } & WaitOptions) => {
-        const poll = buildPoll(hash, "pin_getReceiptProof", hash);
         // A pruning node answers so for a transaction that it has not seen yet, because the wallet used another node.
         const ignorePruned = (error: Error) => (isPruned(error) ? null : Promise.reject(error));
-        return pollUntil(client, nodes, (nodeClient, node) => poll(nodeClient, node).catch(ignorePruned), options);
+        return pollUntil(client, nodes, (nodeClient, node) => pollReceipt(nodeClient, node, hash).catch(ignorePruned), options);
       },
       /** Resends after each retryable error. After any error the transaction may still execute, at most once. */
       sendRawTransactionVerified: ({ serializedTransaction, ...options }: { serializedTransaction: Hex } & WaitOptions) => {
-        const poll = buildPoll(keccak256(serializedTransaction), "pin_sendRawTransactionWithProof", serializedTransaction);
-        return pollUntil(client, nodes, poll, options);
+        const hash = keccak256(serializedTransaction);
+        const failures = new FailureTracker<NodeConnection>(nodes.length);
+        const request = { method: "pin_sendRawTransactionWithProof", params: [serializedTransaction] };
+        // A retry inside viem would hide from `failures` that the previous attempt may have been accepted.
+        const requestOptions = nodes.length > 1 ? { retryCount: 0 } : {};
+        const poll = (nodeClient: Client, node: NodeConnection) => {
+          // A node that has refused the transaction still gets its receipt if another node's copy executes.
+          if (failures.hasFailed(node)) return pollReceipt(nodeClient, node, hash);
+          const send = (): Promise<string | null> => nodeClient.request(request as never, requestOptions);
+          return pollReceipt(nodeClient, node, hash, () => failures.trackSend(node, send));
+        };
+        return pollUntil(client, nodes, poll, options, failures);
       },
     };
   };

@@ -11,11 +11,14 @@ export interface ErrorFields {
   status?: number;
   type?: string;
   raw?: unknown;
+  data?: unknown;
   cause?: unknown;
 }
 
 /** No receipt yet, not ready, syncing, overloaded, and a local failure of the node. */
 const retryableCodes: unknown[] = [4, 5, -32002, -32005, -32603];
+/** Not ready, refused, syncing, overloaded, malformed, and two errors of Node.js before a connection exists. */
+const unacceptedCodes: unknown[] = [5, -32000, -32002, -32005, -32602, "ECONNREFUSED", "ENOTFOUND"];
 const prunedHistoryCode = 4444;
 const connectionErrorNames: unknown[] = ["TimeoutError", "WebSocketRequestError", "SocketClosedError"];
 
@@ -43,6 +46,14 @@ function isTemporary({ name, shortMessage, code, status, cause }: ErrorFields): 
 /** Reports whether the same request may succeed later. */
 export function isRetryable(error: unknown): boolean {
   return findCause(error, isTemporary) !== undefined;
+}
+
+/** Reports whether the error of a send shows that this attempt did not reach the node's mempool. */
+export function isAcceptanceRuledOut(error: unknown): boolean {
+  // A node that had accepted the transaction returns its hash as `data`.
+  if (findCause(error, ({ data }) => Boolean(data))) return false;
+  const isRejectedStatus = (status = 0) => status >= 400 && status < 500 && status !== 408;
+  return findCause(error, ({ code, status }) => unacceptedCodes.includes(code) || isRejectedStatus(status)) !== undefined;
 }
 
 /** Reports whether a node has deleted the blocks that could hold the answer. */

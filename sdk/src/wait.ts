@@ -2,6 +2,7 @@
 
 import { type Client, createClient, type FallbackTransport, type Transport, type WebSocketTransport } from "viem";
 
+import { FailureTracker } from "./failures.js";
 import { isRequestTimeout, isRetryable } from "./retry.js";
 
 export interface WaitOptions {
@@ -58,14 +59,15 @@ async function closeDeadSocket(client: Client, node: NodeConnection): Promise<vo
 
 /**
  * Returns the first result that is not null. It starts with `nodes[0]`, adds another node each `hedgeDelayMs`, and moves the
- * one with the result to the front of `nodes`. It leaves a node at an error that is not retryable, and throws once it has
- * left the majority, so that one dishonest node among several can neither end nor stall the wait.
+ * one with the result to the front of `nodes`. It reports each error that is not retryable to `failures`, which decides when
+ * the wait throws. Until then it also polls the nodes that have failed, because they may get the result later.
  */
 export async function pollUntil<Result>(
   client: Client,
   nodes: NodeConnection[],
   poll: Poll<Result>,
   { signal: callerSignal, pollingInterval = 500 }: WaitOptions,
+  failures = new FailureTracker<NodeConnection>(nodes.length),
 ): Promise<Result> {
   callerSignal?.throwIfAborted();
   const controller = new AbortController();
@@ -82,18 +84,19 @@ export async function pollUntil<Result>(
         const result = await poll(nodeClient, node);
         if (result !== null) return { result, node };
       } catch (error) {
-        if (!isRetryable(error)) throw error;
-        if (!isRequestTimeout(error)) continue;
-        await Promise.allSettled(listNodes(node).map((member) => closeDeadSocket(connectToNode(client, member, signal), member)));
+        if (!isRetryable(error)) failures.recordFailure(node, error);
+        if (isRequestTimeout(error)) {
+          const members = listNodes(node);
+          await Promise.allSettled(members.map((member) => closeDeadSocket(connectToNode(client, member, signal), member)));
+        }
       }
+      failures.throwIfFinal();
     }
   };
   try {
     const { result, node } = await new Promise<Awaited<ReturnType<typeof pollNode>>>((resolve, reject) => {
       signal.addEventListener("abort", () => reject(signal.reason as Error));
-      let failureCount = 0;
-      const countFailure = (error: Error) => 2 * ++failureCount > nodes.length && reject(error);
-      nodes.forEach((member, index) => void pollNode(member, index).then(resolve, countFailure));
+      nodes.forEach((member, index) => void pollNode(member, index).then(resolve, reject));
     });
     nodes.unshift(...nodes.splice(nodes.indexOf(node), 1));
     return result;

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { it } from "node:test";
+import { describe, it } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
   createClient,
@@ -14,8 +14,11 @@ import {
   getAddress,
   type Hash,
   type Hex,
+  HttpRequestError,
   keccak256,
+  RpcRequestError,
   type RpcTransactionReceipt,
+  TimeoutError,
   type Transport,
   zeroAddress,
   zeroHash,
@@ -206,6 +209,71 @@ it("ends a wait once most nodes have failed finally", async () => {
   const nodes = ["forges a proof", "forges a proof", "never answers"].map((fault) => createTransport(vector, faultyNodes[fault]));
   const client = createReceiptClient(fallback(nodes), createVerifier(vector));
   await assert.rejects(client.waitForVerifiedReceipt({ hash: vector.TransactionHash }), InvalidProofError);
+});
+
+const sendVector = findVector("index_0_of_1");
+const refuseSend = () => rejectWithCode(-32000);
+const rejectWithReply = (error: { code: number; message?: string; data?: Hash }) =>
+  Promise.reject(new RpcRequestError({ body: {}, error: { message: "failed send", ...error }, url: "" }));
+
+/** Returns the result of a send through one node for each of `sends`. Each has the receipt once all have been asked. */
+async function sendThroughNodes(sends: (() => unknown)[], isExecuted: boolean) {
+  const { serializedTransaction } = await createVerifier(sendVector).verifyReceipt(sendVector.TransactionHash, sendVector.Proof);
+  const askedIndexes = new Set<number>();
+  const transports = sends.map((send, index) =>
+    createTransport(sendVector, {
+      pin_sendRawTransactionWithProof: () => askedIndexes.add(index) && send(),
+      pin_getReceiptProof: () => (isExecuted && askedIndexes.size === sends.length ? sendVector.Proof : null),
+    }),
+  );
+  const client = createReceiptClient(fallback(transports), createVerifier(sendVector));
+  return client.sendRawTransactionVerified({ serializedTransaction, pollingInterval: 10, signal: AbortSignal.timeout(60_000) });
+}
+
+/** Returns a handler that calls `first` once, and `later` afterward. */
+function chainHandlers(first: () => unknown, later: () => unknown) {
+  let callCount = 0;
+  return () => (++callCount === 1 ? first() : later());
+}
+
+describe("a send through three nodes", { concurrency: true }, () => {
+  const acceptingSends: Record<string, () => unknown> = {
+    "holds the request": () => new Promise(() => undefined),
+    "returns code 4": () => rejectWithReply({ code: 4 }),
+    "returns code -32002 with the hash": () => rejectWithReply({ code: -32002, data: sendVector.TransactionHash }),
+    "times out": () => Promise.reject(new TimeoutError({ body: {}, url: "" })),
+    "loses the connection": () => Promise.reject(new HttpRequestError({ url: "" })),
+  };
+  for (const [behavior, send] of Object.entries(acceptingSends)) {
+    it(`ignores two refusals if the first node ${behavior}`, async () => {
+      const firstSend = chainHandlers(send, () => rejectWithCode(-32002));
+      assert.equal(
+        (await sendThroughNodes([firstSend, refuseSend, refuseSend], true)).transactionHash,
+        sendVector.TransactionHash,
+      );
+    });
+  }
+
+  const unacceptingSends: Record<string, () => unknown> = {
+    refuses: refuseSend,
+    "is overloaded": () => rejectWithCode(-32005),
+    "is down": () =>
+      Promise.reject(new HttpRequestError({ url: "", cause: Object.assign(new Error(), { code: "ECONNREFUSED" }) })),
+  };
+  for (const [behavior, send] of Object.entries(unacceptingSends)) {
+    it(`throws the refusal of the majority if the first node ${behavior}`, () =>
+      assert.rejects(sendThroughNodes([send, refuseSend, refuseSend], false), { code: -32000 }));
+  }
+
+  const createFailingSend = () =>
+    chainHandlers(acceptingSends["returns code 4"], () => rejectWithReply({ code: -32000, message: "nonce too low" }));
+  it("throws the error of the node that had accepted", () =>
+    assert.rejects(sendThroughNodes([createFailingSend(), refuseSend, refuseSend], false), /nonce too low/));
+
+  it("outlasts one node that accepts and then refuses", async () => {
+    const sends = [createFailingSend(), () => rejectWithCode(-32005), () => sendVector.Proof];
+    assert.equal((await sendThroughNodes(sends, false)).transactionHash, sendVector.TransactionHash);
+  });
 });
 
 it("ends a wait at its signal during a request or a sleep, and sends nothing afterward", async () => {
