@@ -37,7 +37,7 @@ func (s *Server) lookUpTransaction(chain snapshot, hash common.Hash) (lookup tra
 		s.absenceHeights.Remove(hash)
 	case err != nil && !hasGap:
 	case isKnown && (!hasGap || max(missing.NeededHeight, chain.executed.ListGaps().GetHighest().Last) <= absenceHeight),
-		!isKnown && lookup.pooled != nil:
+		lookup.pooled != nil && (!hasGap || s.isPooledAtHead(lookup.pooled)):
 		s.absenceHeights.Add(hash, headHeight)
 		return lookup, nil
 	case lookup.pooled != nil:
@@ -47,6 +47,14 @@ func (s *Server) lookUpTransaction(chain snapshot, hash common.Hash) (lookup tra
 		return lookup, chain.checkVisible(lookup.location.Height, lookup.isExecuted, err)
 	}
 	return lookup, nil
+}
+
+// isPooledAtHead reports whether the mempool still has transaction after it has applied every executed block. Only that proves
+// that no missing block has transaction, because GetPendingTransaction can lag behind execution.
+func (s *Server) isPooledAtHead(transaction *execution.Transaction) bool {
+	// GetPendingNonce applies the new blocks. It empties the mempool if one of them is missing.
+	_, err := s.config.Pool.GetPendingNonce(transaction.Sender)
+	return err == nil && s.config.Pool.GetPendingTransaction(transaction.Hash()) != nil
 }
 
 // locateTransaction returns errNullResult unless a block of chain has the transaction.

@@ -66,3 +66,19 @@ func TestPruningNodeReportsAReplacedTransactionAsAbsentWhileItIsPolled(t *testin
 		node.requirePrunedLookups(original.Hash())
 	}
 }
+
+func TestLookupOfAPooledTransactionRaisesAnOutdatedAbsenceHeight(t *testing.T) {
+	node, advanceChain := startPruningNode(t)
+	original := node.signPayment(node.Accounts[0], common.Address{1}, 1, 1)
+	require.NoError(t, node.client.SendTransaction(t.Context(), original))
+	// No client polls while the node prunes the blocks after the admission.
+	for range 4 {
+		advanceChain(1)
+		mustSucceed(node.pool.GetPendingNonce(common.Address{1}))(t) // The mempool applies the block.
+	}
+	require.NotNil(t, mustSucceed(node.callMethod("eth_getTransactionByHash", original.Hash()))(t))
+	require.NoError(t, node.client.SendTransaction(t.Context(), node.signPayment(node.Accounts[0], common.Address{1}, 1, 2)))
+	for _, method := range lookupMethods {
+		require.Nil(t, mustSucceed(node.callMethod(method, original.Hash()))(t), method)
+	}
+}

@@ -9,6 +9,9 @@
 **Fix.** One lookup serves every method that takes a transaction's hash. For each hash that it admits or finds in the pool, the node keeps a height up to which no block has it. Each later lookup raises that height. While all missing blocks are at or below it, the answer is `null`.
 The SDK's wait also continues after 4444, and the portal's proxy then asks its other nodes.
 
+A reviewer found that a height which pruning had passed was never raised again, even while the transaction was pooled, so a replacement then gave 4444. A lookup now raises it if the pool still has the transaction after applying every executed block.
+Without that step a lagging pool could hide an executed transaction. No test forces that lag. `TestLookupOfAPooledTransactionRaisesAnOutdatedAbsenceHeight` covers the replacement.
+
 **Rejected.** `null` for every unknown hash, as go-ethereum answers: that denies an old executed transaction, and invites a second one. A fixed admission height: with 512 retained blocks it expires after 51 s.
 
 **Cost.** One cache entry for each send, at most 131,072.
