@@ -33,15 +33,13 @@ type upstreamNode struct {
 	url string
 	// replyCount counts the replies to all users.
 	replyCount atomic.Int64
-	// outageStart is the time of the first failure since the latest reply, or nil.
+	// outageStart is the time of the first failure since the latest answer, or nil. A reply that the node is unavailable is a failure.
 	outageStart atomic.Pointer[time.Time]
 }
 
-func (n *upstreamNode) measureOutage() time.Duration {
-	if start := n.outageStart.Load(); start != nil {
-		return time.Since(*start)
-	}
-	return 0
+func (n *upstreamNode) hasLostFilters() bool {
+	start := n.outageStart.Load()
+	return start != nil && time.Since(*start) > maxFilterOutage
 }
 
 // attempt is a request at one node. It has only nodeIndex while it runs.
@@ -69,6 +67,10 @@ func (a *attempt) isUnavailable() bool {
 		reply, isReply := errors.AsType[*replyError](err)
 		return client.IsSyncing(err) || isReply && reply.Code == pinapi.CodeInternal
 	})
+}
+
+func (a *attempt) hasOnlyErrors() bool {
+	return len(a.responses) > 0 && !slices.ContainsFunc(a.responses, func(response rpcResponse) bool { return response.Error == nil })
 }
 
 func (a *attempt) hasReply() bool    { return a.reply != nil }
@@ -104,7 +106,7 @@ func (p *rpcProxy) forwardRequest(ctx context.Context, request nodeRequest) (io.
 	switch {
 	case len(doubtful) > 0:
 		return replaceDoubtfulResponses(request, doubtful, chosen, attempts), nil
-	case chosen == nil && isPinned:
+	case chosen == nil && isPinned, request.route >= 0 && chosen.hasOnlyErrors() && p.nodes[firstIndex].hasLostFilters():
 		return p.explainFilterFailure(request, first)
 	case chosen == nil:
 		return nil, errNoAnswer
@@ -152,10 +154,12 @@ func (p *rpcProxy) runAttempts(ctx context.Context, request nodeRequest, sends [
 
 func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, request nodeRequest) attempt {
 	node := p.nodes[nodeIndex]
-	ended := p.postRequest(ctx, node.url, request)
+	ended := p.postRequest(ctx, node, request)
 	ended.nodeIndex = nodeIndex
 	if ended.hasReply() {
 		node.replyCount.Add(1)
+	}
+	if ended.isAvailable() {
 		node.outageStart.Store(nil)
 	} else if !ended.isUserError && ctx.Err() == nil {
 		node.outageStart.CompareAndSwap(nil, new(time.Now()))
@@ -163,14 +167,17 @@ func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, request nodeReque
 	return ended
 }
 
-func (p *rpcProxy) postRequest(ctx context.Context, url string, forwarded nodeRequest) attempt {
+func (p *rpcProxy) postRequest(ctx context.Context, node *upstreamNode, forwarded nodeRequest) attempt {
 	timeout := attemptTimeout
+	if forwarded.route >= 0 && node.hasLostFilters() { // The client must learn that before its own timeout.
+		timeout = hedgeDelay
+	}
 	if slices.ContainsFunc(forwarded.calls, isSynchronousSend) {
 		timeout = requestTimeout
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(timeout, cancel).Stop()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(forwarded.body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, node.url, bytes.NewReader(forwarded.body))
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return attempt{err: err, isUndelivered: true, isUserError: true}
 	}

@@ -15,7 +15,7 @@ import (
 // index in hex. So it is still a hex quantity, and the portal stores nothing for a filter.
 const (
 	filterIDMarker = "f117e4d00c5a"
-	// maxFilterOutage is the time without a reply after which a node's filters count as lost.
+	// maxFilterOutage is the time without an answer after which a node's filters count as lost.
 	maxFilterOutage = time.Minute
 	// codeFilterNotFound is the code on which viem installs a new filter.
 	codeFilterNotFound = -32000
@@ -91,10 +91,10 @@ func markFilterIDs(request nodeRequest, installed *attempt) io.Reader {
 	return request.encodeReply(installed.responses)
 }
 
-// explainFilterFailure returns the reply or the error for a request whose only node gave no reply. A client abandons a filter
+// explainFilterFailure returns the reply or the error for a request whose only node gave no answer. A client abandons a filter
 // that is not found, so that reply needs a node that has stopped, and thereby lost its filters, or a long outage.
 func (p *rpcProxy) explainFilterFailure(request nodeRequest, failed *attempt) (io.Reader, error) {
-	if request.route >= 0 && (errors.Is(failed.err, syscall.ECONNREFUSED) || p.nodes[failed.nodeIndex].measureOutage() > maxFilterOutage) {
+	if request.route >= 0 && (errors.Is(failed.err, syscall.ECONNREFUSED) || p.nodes[failed.nodeIndex].hasLostFilters()) {
 		return request.encodeReply(request.buildErrorResponses(codeFilterNotFound, errors.New("filter not found"))), nil
 	}
 	return nil, errors.New("the node with the filter does not answer, so the changes of this poll may be lost")

@@ -89,3 +89,22 @@ func FuzzSplitByRouteKeepsEachCall(f *testing.F) {
 		require.Len(t, request.calls, callCount)
 	})
 }
+
+func TestPollLearnsOfALongOutageBeforeAStockClientTimesOut(t *testing.T) {
+	const viemTimeout = 10 * time.Second
+	for name, failed := range map[string]fakeNode{
+		"hung":    {delay: time.Hour},
+		"cut off": {memberByMethod: map[string]string{"eth_getFilterChanges": `"error":{"code":-32002,"message":"node is syncing"}`}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newFakeNetwork(t, fakeNode{}, fakeNode{})
+			poll := encodeCall(1, "eth_getFilterChanges", network.installFilter(t))
+			network.nodes[0] = failed
+			require.NotContains(t, network.postBody(poll), "filter not found", name)
+			time.Sleep(maxFilterOutage + time.Second)
+			startTime := time.Now()
+			require.Contains(t, network.postBody(poll), "filter not found", name)
+			require.Less(t, time.Since(startTime), viemTimeout, name)
+		})
+	}
+}
