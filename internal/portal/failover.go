@@ -35,6 +35,8 @@ type upstreamNode struct {
 	replyCount atomic.Int64
 	// outageStart is the time of the first failure since the latest answer, or nil. A reply that the node is unavailable is a failure.
 	outageStart atomic.Pointer[time.Time]
+	// isProbed is set while a filter's request waits for the node during an outage.
+	isProbed atomic.Bool
 }
 
 func (n *upstreamNode) hasLostFilters() bool {
@@ -154,6 +156,13 @@ func (p *rpcProxy) runAttempts(ctx context.Context, request nodeRequest, sends [
 
 func (p *rpcProxy) askNode(ctx context.Context, nodeIndex int, request nodeRequest) attempt {
 	node := p.nodes[nodeIndex]
+	// The requests of filters cannot leave a hung node, and would otherwise hold all slots of the portal.
+	if request.route >= 0 && node.outageStart.Load() != nil {
+		if node.isProbed.Swap(true) {
+			return attempt{nodeIndex: nodeIndex, err: errNoAnswer, isUndelivered: true, isUserError: true}
+		}
+		defer node.isProbed.Store(false)
+	}
 	ended := p.postRequest(ctx, node, request)
 	ended.nodeIndex = nodeIndex
 	if ended.hasReply() {

@@ -2,11 +2,16 @@ package portal
 
 import (
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -107,4 +112,28 @@ func TestPollLearnsOfALongOutageBeforeAStockClientTimesOut(t *testing.T) {
 			require.Less(t, time.Since(startTime), viemTimeout, name)
 		})
 	}
+}
+
+func TestOnlyOnePollAtATimeWaitsForAFailedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := newFakeNetwork(t, fakeNode{}, fakeNode{})
+		poll := encodeCall(1, "eth_getFilterChanges", network.installFilter(t))
+		network.nodes[0].delay = time.Hour
+		network.postBody(poll)
+		var polls sync.WaitGroup
+		var waitingCount atomic.Int64
+		for range 20 {
+			waitingCount.Add(1)
+			polls.Go(func() {
+				defer waitingCount.Add(-1)
+				network.proxy.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/rpc", strings.NewReader(poll)))
+			})
+		}
+		synctest.Wait()
+		assert.EqualValues(t, 1, waitingCount.Load())
+		polls.Wait()
+		synctest.Wait()
+		network.nodes[0] = fakeNode{}
+		require.JSONEq(t, encodeResult(1, "0x00x0"), network.postBody(poll))
+	})
 }

@@ -10,7 +10,7 @@ Independent model testers worked on real processes, for 20 to 35 minutes each. E
 | Fixes of stores, restores and clocks | After the fixes | 6, of which 3 were regressions | Joiners, moves, skewed clocks at an epoch's end |
 | Contract version 5 and the services | After the fixes | 5 | Load with faults, reorgs, btcd |
 | Fixes of the pool, the RPC server and the clients | After the fixes | 5, of which 3 were regressions and 2 partly | The Go client, full pools, the portal's page |
-| The fixes of those finds, and reads at old pins | After those | 2, both in the portal's filters | |
+| The fixes of those finds, and reads at old pins | After those | 3, all regressions in the portal's filters. No tester has tried their fixes, nor the last ones of the SDK and the signer. | The contract, the chain reader, trusted proxies |
 
 ## Leads that nobody has followed
 
@@ -22,3 +22,4 @@ Independent model testers worked on real processes, for 20 to 35 minutes each. E
 - A follower with a constant backlog may skip its retries.
 - After the contract's upgrade, one of two admins could not give up its role. The vault's cached tolerance outlasts large repayments. `lend operations` trusts a vault's `initialHolder`.
 - On starved cores, the failover scenario once had 2 failed transactions at a kill, and once lacked the evidence of a lie. The catch-up scenario once had too short a gap, and once a validator that took no snapshot.
+- A stolen admin may revoke a running feed while a stopped feed's last report is fresh. The revocation of a portal slot during a poll may lose logs.
