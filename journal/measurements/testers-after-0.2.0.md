@@ -1,6 +1,6 @@
 # Testers after 0.2.0
 
-Independent model testers worked on real processes, for 20 to 35 minutes each. Each find has its entry among [the bugs](../README.md#bugs), or a row in the [known issues](../../docs/known-issues.md).
+Independent model testers worked on real processes, for 12 to 35 minutes each. Each find has its entry among [the bugs](../README.md#bugs), or a row in the [known issues](../../docs/known-issues.md).
 
 | Subject | Code | Finds | Not covered |
 |---|---|---|---|
