@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/bench/liar"
 )
 
@@ -48,9 +50,10 @@ func TestHonestValidatorsRejectEveryVariantOfAnInvalidPayload(t *testing.T) {
 	}
 	n.transferUntil("an invalid payload", func() bool { return n.hasTold("invalid_payloads") })
 	lastHonestHeight := getProposedHeight()
+	formatHeaderPattern := func(rulesVersion int) string { return fmt.Sprintf(`header is \{RulesVersion:%d `, rulesVersion) }
 	for _, pattern := range []string{
-		`header is \{RulesVersion:5 `, `more than one value`, `transaction 0 has no gas limit`, `does not exceed the parent's timestamp`,
-		`header is \{RulesVersion:4 Epoch:0 `, `header is \{RulesVersion:4 Epoch:1 `,
+		formatHeaderPattern(protocol.CurrentRulesVersion + 1), `more than one value`, `transaction 0 has no gas limit`, `does not exceed the parent's timestamp`,
+		formatHeaderPattern(protocol.CurrentRulesVersion) + `Epoch:0 `, formatHeaderPattern(protocol.CurrentRulesVersion) + `Epoch:1 `,
 	} {
 		n.transferUntil("the rejection "+pattern, func() bool { return regexp.MustCompile(pattern).MatchString(n.readHonestLogs()) })
 	}

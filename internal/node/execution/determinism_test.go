@@ -14,11 +14,11 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
-// drawWindowLimits returns a change to rules version 4 whose limits include the extremes of their valid ranges.
+// drawWindowLimits returns a change to the current rules version whose limits include the extremes of their valid ranges.
 func (g *workloadGenerator) drawWindowLimits(change *protocol.NetworkChange) {
 	interval := drawElement[uint64](g.Rand, 1, 10, 100, 10_000)
 	maxRate := 1 << 29 / interval
-	change.RulesVersion, change.Limits = protocol.MinWindowRulesVersion, protocol.BlockLimits{
+	change.RulesVersion, change.Limits = protocol.CurrentRulesVersion, protocol.BlockLimits{
 		Gas: drawElement[uint64](g.Rand, 1<<24, 1<<40), TransactionCount: 64, TransactionBytes: 128 << 10,
 		BlockIntervalMilliseconds: interval, WindowMilliseconds: drawElement(g.Rand, 0, 3*interval, 600_000),
 		TotalWorkRate: drawElement(g.Rand, 0, 0, 1000, maxRate), SerialWorkRate: drawElement(g.Rand, 0, 0, 1000, maxRate), ByteRate: drawElement(g.Rand, 0, 0, 100, maxRate),
@@ -49,7 +49,7 @@ func TestWindowAccountingDoesNotDependOnThreadsSpeculationOrRestartsAcrossEpochs
 	h, keys := newHarness(t), protocoltest.DeriveKeys(0, 4)
 	propertytest.Check(t, func(property *rapid.T) {
 		g, network := newWorkloadGenerator(h, rapid.Uint64Min(1<<32).Draw(property, "seed"))
-		network.InitialRulesVersion = drawElement[uint32](g.Rand, 2, 3, 4)
+		network.InitialRulesVersion = drawElement[uint32](g.Rand, 2, 3, 4, 5)
 		config := h.Config
 		config.Network = network.CopyGenesisEpoch()
 		serial := openInMemory(property, config, 1, 0)

@@ -168,7 +168,7 @@ func TestDescriptionShowsEachSignedDifference(t *testing.T) {
 	_, operators := connectOperators(t)
 	other := newValidator("other", 9)
 	for expected, edit := range map[string]func(*protocol.NetworkChange){
-		`Rules version +9 \(CHANGED from 4\)`:                func(c *protocol.NetworkChange) { c.RulesVersion = 9 },
+		`Rules version +9 \(CHANGED from 5\)`:                func(c *protocol.NetworkChange) { c.RulesVersion = 9 },
 		`Gas limit +9 \(CHANGED`:                             func(c *protocol.NetworkChange) { c.Limits.Gas = 9 },
 		`Transaction count +9 \(CHANGED`:                     func(c *protocol.NetworkChange) { c.Limits.TransactionCount = 9 },
 		`Transaction bytes +9 \(CHANGED`:                     func(c *protocol.NetworkChange) { c.Limits.TransactionBytes = 9 },
