@@ -43,4 +43,4 @@ A batch of 128 takes 700 ns a transaction and not the probe's 400, because its f
 | Flat decoding | It needs private fields of `types.Transaction`. The public `NewTx` copies every field, in 1.0 to 1.7 µs against 2.8 to 4.2 for the whole decoder. With the parsing added, that leaves about 1.5 µs for a second parser on the consensus path. |
 | circl's Keccak | 164 ns a lane in the roofline's probe, against 43 with AVX-512, for which it has no code. One generator covers both instruction sets. |
 | avo | Not tried. The rounds need a fixed assignment of registers, which a generator without dependencies prints as easily. |
-| IFMA for the signatures' two sums | `experiments/multiexp`. In one noisy run on one core, µs a signature for gnark and IFMA: 57 and 90 in a batch of 32, 49 and 13 of 300, 23 and 5.4 of 1,000, 22 and 4.5 of 2,048. It would save about 15 µs, but an error in our own curve arithmetic would accept forged signatures. |
+| IFMA for the signatures' two sums | It was an experiment until [its result could be checked](voter-cpu.md). In one noisy run on one core, µs a signature for gnark and IFMA: 57 and 90 in a batch of 32, 49 and 13 of 300, 23 and 5.4 of 1,000, 22 and 4.5 of 2,048. It would save about 15 µs, but an error in our own curve arithmetic would accept forged signatures. |

@@ -6,10 +6,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/execution/senderhint/multiexp"
 )
 
 var signer = types.LatestSignerForChainID(big.NewInt(77))
@@ -139,6 +143,29 @@ func TestVerifyBatchAcceptsRepeatedNoncePoints(t *testing.T) {
 			senders, isValid := VerifyBatch(claims[:count], threadCount)
 			require.True(t, isValid, "%d claims, %d threads", count, threadCount)
 			require.Equal(t, claims[count-1].Hint.ComputeSender(), senders[count-1])
+		}
+	}
+}
+
+// VerifyBatch reaches isZero with a valid batch only if confirmZero fails, so each has its own test.
+func TestBothMultiplicationsAcceptOnlyAZeroSum(t *testing.T) {
+	t.Parallel()
+	_, generator := secp256k1.Generators()
+	for _, count := range []int{1, 32, 500, 2048} {
+		// The logarithms repeat and change their sign, so the points are equal or opposite.
+		logarithms, scalars := make([]fr.Element, count), make([]fr.Element, count)
+		var generatorScalar, product fr.Element
+		for index := range logarithms {
+			logarithms[index].SetInt64(int64(index%4*2 - 3))
+			scalars[index].SetBytes(crypto.Keccak256(fmt.Append(nil, index)))
+			generatorScalar.Sub(&generatorScalar, product.Mul(&logarithms[index], &scalars[index]))
+		}
+		terms := &combination{secp256k1.BatchScalarMultiplicationG1(&generator, logarithms), scalars}
+		require.True(t, terms.isZero(&generatorScalar, 4), count)
+		require.Equal(t, multiexp.IsSupported(), terms.confirmZero(&generatorScalar), count)
+		for _, wrongScalar := range []*fr.Element{new(fr.Element), new(fr.Element).Neg(&generatorScalar)} {
+			require.False(t, terms.isZero(wrongScalar, 4), count)
+			require.False(t, terms.confirmZero(wrongScalar), count)
 		}
 	}
 }

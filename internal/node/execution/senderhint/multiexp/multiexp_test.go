@@ -3,10 +3,13 @@ package multiexp
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fp"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 	"github.com/stretchr/testify/require"
 )
@@ -42,7 +45,7 @@ func TestSumsMatchGnark(t *testing.T) {
 	for _, count := range []int{1, 2, 33, 700} {
 		for _, wordCount := range []int{1, fr.Limbs} {
 			points, scalars := generatePoints(count), generateScalars("scalar", count, wordCount)
-			require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars, wordCount))), "%d points, %d words", count, wordCount)
+			require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars))), "%d points, %d words", count, wordCount)
 		}
 	}
 }
@@ -53,26 +56,30 @@ func TestEqualAndOppositePointsMatchGnark(t *testing.T) {
 	point, scalar := generatePoints(1)[0], generateScalars("scalar", 1, fr.Limbs)[0]
 	for _, other := range []secp256k1.G1Affine{point, *new(secp256k1.G1Affine).Neg(&point)} {
 		points, scalars := []secp256k1.G1Affine{point, other}, []fr.Element{scalar, scalar}
-		require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars, fr.Limbs))))
+		require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars))))
 	}
 }
 
-// BenchmarkSums times both sums of a batch of signatures by distinct senders.
-func BenchmarkSums(b *testing.B) {
-	skipUnlessSupported(b)
-	for _, count := range []int{32, 300, 1000, 2048} {
-		points, weights, scalars := generatePoints(count), generateScalars("weight", count, 1), generateScalars("scalar", count, fr.Limbs)
-		for name, computeSum := range map[string]func([]fr.Element, int){
-			"gnark": func(scalars []fr.Element, _ int) { computeReference(b, points, scalars) },
-			"ifma":  func(scalars []fr.Element, wordCount int) { ComputeSum(points, scalars, wordCount) },
-		} {
-			b.Run(fmt.Sprintf("%s/%d", name, count), func(b *testing.B) {
-				for b.Loop() {
-					computeSum(weights, 1)
-					computeSum(scalars, fr.Limbs)
+// Coordinates near 0 and near the modulus have the limbs that are most likely to expose a missing carry.
+func TestExtremeCoordinatesMatchGnark(t *testing.T) {
+	skipUnlessSupported(t)
+	_, constantTerm := secp256k1.CurveCoefficients()
+	var points []secp256k1.G1Affine
+	for shift := range uint(fp.Bits) {
+		for offset := int64(-2); offset <= 2; offset++ {
+			var point secp256k1.G1Affine
+			point.X.SetBigInt(new(big.Int).Add(new(big.Int).Lsh(big.NewInt(1), shift), big.NewInt(offset)))
+			for range 2 {
+				var square fp.Element
+				if point.Y.Sqrt(square.Square(&point.X).Mul(&square, &point.X).Add(&square, &constantTerm)) != nil {
+					points = append(points, point)
 				}
-				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*count), "µs/signature")
-			})
+				point.X.Neg(&point.X)
+			}
 		}
+	}
+	require.Greater(t, len(points), 1000)
+	for _, scalars := range [][]fr.Element{generateScalars("scalar", len(points), fr.Limbs), slices.Repeat([]fr.Element{*new(fr.Element).SetInt64(-1)}, len(points))} {
+		require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars))))
 	}
 }

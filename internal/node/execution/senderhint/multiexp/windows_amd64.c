@@ -81,7 +81,9 @@ INLINE void transpose_rows(__m512i *rows) {
 }
 
 typedef union { point value; __m512i rows[16]; } transposable_point;
-typedef __m512i bucket_table[256][8][2];
+// Go does not align a bucket_table to 64 bytes.
+typedef __m512i_u bucket_table[256][8][2];
+typedef struct { uint64_t x[5], y[5]; uint8_t digits[8]; } term;
 
 INLINE point load_buckets(bucket_table buckets, const uint8_t *digits) {
   transposable_point loaded;
@@ -90,14 +92,14 @@ INLINE point load_buckets(bucket_table buckets, const uint8_t *digits) {
   return loaded.value;
 }
 
-// sum_windows stores in result[limb][lane] the sum of digits[i][lane] times points[i], which has 10 limbs.
-IFMA void sum_windows(const uint64_t *points, const uint8_t *digits, size_t digit_stride, size_t count, uint64_t *result) {
-  static __thread bucket_table buckets;
-  memset(buckets, 0, sizeof buckets);
-  for (int digit = 0; digit < 256; digit++) for (int lane = 0; lane < 8; lane++) buckets[digit][lane][0][5] = 1;
-  for (size_t index = 0; index < count; index++, points += 10, digits += digit_stride) {
+// sum_windows stores in each lane of result the sum of the terms' points, each multiplied by its digit for that lane.
+IFMA void sum_windows(const term *terms, size_t term_count, bucket_table buckets, uint64_t *result) {
+  memset(buckets, 0, sizeof(bucket_table));
+  for (int digit = 0; digit < 256; digit++) for (int lane = 0; lane < 8; lane++) buckets[digit][lane][0][5] = 1; // The point at infinity has y = 1.
+  for (size_t index = 0; index < term_count; index++) {
+    const uint8_t *digits = terms[index].digits;
     element x, y;
-    UNROLL for (int i = 0; i < 5; i++) { x.limbs[i] = BROADCAST(points[i]); y.limbs[i] = BROADCAST(points[5 + i]); }
+    UNROLL for (int i = 0; i < 5; i++) { x.limbs[i] = BROADCAST(terms[index].x[i]); y.limbs[i] = BROADCAST(terms[index].y[i]); }
     transposable_point sum = {.rows = {{0}}};
     sum.value = add_affine_point(load_buckets(buckets, digits), x, y);
     transpose_rows(sum.rows), transpose_rows(sum.rows + 8);

@@ -1,0 +1,11 @@
+# Less CPU time from a verified payload to a stored block
+
+## Signatures with AVX-512 IFMA
+
+The multi-scalar multiplication took 12 µs of a mission transaction's 108 in the executor. [A vector kernel](vector-hashing.md#options-that-lost) had stayed an experiment, because nothing checked its result.
+Now gnark-crypto computes the generator's term, which depends on every random weight, and the kernel must reproduce that finite point from all other terms. Otherwise gnark-crypto decides the batch as before.
+
+| µs a signature, one core, distinct senders | 32 | 300 | 1,000 | 2,048 |
+|---|---|---|---|---|
+| gnark-crypto | 44 | 26 | 22 | 18 |
+| With the kernel | 29 | 5.9 | 4.1 | 3.8 |
