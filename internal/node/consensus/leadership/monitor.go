@@ -58,6 +58,20 @@ func DefaultSettings() Settings {
 // GetBaseTimeout returns the limit for the time between two finalizations, without backoff.
 func (s Settings) GetBaseTimeout() time.Duration { return s.BlockInterval + progressMargin }
 
+// GetRemoteHandoverDelay returns how long a leader that is far from the others keeps its term, if the previous one ended
+// for cause. A handover can reach a faulty successor, whose term delays receipts for up to 1 s by a timeout, or about 3 s by a lie.
+// The delay limits that to a twentieth of the time.
+func GetRemoteHandoverDelay(cause consensus.Cause) time.Duration {
+	switch cause {
+	case consensus.CausePlanned, consensus.CauseResigned, consensus.CauseUnreachable:
+		return 0
+	case consensus.CauseTimeout, consensus.CauseUnknown, "":
+		return 20 * time.Second
+	default:
+		return time.Minute
+	}
+}
+
 // termRecord is what a validator has seen of the current term.
 type termRecord struct {
 	// progressAt is the time of the start, the first notarization or the last finalization.

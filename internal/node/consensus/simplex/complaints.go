@@ -2,7 +2,6 @@ package simplex
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
@@ -24,8 +23,9 @@ type leaderState struct {
 	monitoredTerm leadership.Term
 	endCause      consensus.Cause
 	resignedTerm  leadership.Term
-	// remoteHandoverTerm is the latest term that this validator ends early if it is far from the others.
+	// From remoteHandoverAt on, this validator ends remoteHandoverTerm if it is far from the others.
 	remoteHandoverTerm leadership.Term
+	remoteHandoverAt   time.Duration
 	// broadcastAt is the last start of a term or of a wait, around which every working validator sends to everyone.
 	broadcastAt time.Duration
 }
@@ -74,17 +74,18 @@ func (m *Machine) handleResignation(from quorum.ValidatorIndex, term leadership.
 	}
 }
 
-// decideRemoteHandover runs when this validator renews the seed, by which time the backlog of the leader change has cleared. After a
-// leader that may have lied, a remote one keeps its term, because all well-placed validators may lie. An epoch's first seed is exempt.
-func (m *Machine) decideRemoteHandover(parent BlockRef) {
-	benignCauses := []consensus.Cause{consensus.CausePlanned, consensus.CauseResigned, consensus.CauseUnreachable}
-	if m.getSeed(parent).Term == 0 || m.getHistory(parent).IsHandover || slices.Contains(benignCauses, m.leaders.endCause) {
-		m.leaders.remoteHandoverTerm = m.getTerm()
+// scheduleRemoteHandover runs when this validator renews the seed, by which time the backlog of the leader change has cleared.
+// After a failed leader the handover waits, because the next one may fail too. An epoch's first seed is exempt.
+func (m *Machine) scheduleRemoteHandover(parent BlockRef) {
+	l := &m.leaders
+	l.remoteHandoverTerm, l.remoteHandoverAt = m.getTerm(), m.now
+	if m.getSeed(parent).Term > 0 && !m.getHistory(parent).IsHandover {
+		l.remoteHandoverAt += leadership.GetRemoteHandoverDelay(l.endCause)
 	}
 }
 
 func (m *Machine) isRemoteHandoverDue() bool {
-	return m.leaders.remoteHandoverTerm == m.getTerm() && m.getTopology().IsRemote
+	return m.leaders.remoteHandoverTerm == m.getTerm() && m.now >= m.leaders.remoteHandoverAt && m.getTopology().IsRemote
 }
 
 // handleDuty lets an unfit leader finalize one block first, so that blocks continue if all validators are unfit.

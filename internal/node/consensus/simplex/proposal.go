@@ -58,7 +58,7 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 	}
 	header := Header{View: built.View, Parent: built.Parent, Leader: m.self, Seed: m.selectSeed(built.View, built.Parent)}
 	if built.View.renewsSeed() {
-		m.decideRemoteHandover(built.Parent)
+		m.scheduleRemoteHandover(built.Parent)
 	}
 	header.History = m.DeriveHistory(header, m.leaders.monitor.IsPlannedEndNear(m.now) || m.isRemoteHandoverDue())
 	var shards []dispersal.Shard

@@ -185,7 +185,7 @@ func TestFalseHistoryIsInvalid(t *testing.T) {
 	require.Equal(t, consensus.CauseInvalid, h.machine.leaders.monitor.GetCause())
 }
 
-func TestRemoteLeaderHandsOverOnlyIfItsPredecessorDidNotFail(t *testing.T) {
+func TestRemoteLeaderHandsOverAtOnceOnlyIfItsPredecessorDidNotFail(t *testing.T) {
 	for _, isHandover := range []bool{false, true} {
 		h := newHarnessWithHistory(t)
 		h.topology.IsRemote = true
@@ -200,4 +200,30 @@ func TestRemoteLeaderHandsOverOnlyIfItsPredecessorDidNotFail(t *testing.T) {
 		}
 		require.Equal(t, isHandover, last.History.IsHandover)
 	}
+}
+
+// countBlocksUntilRemoteHandover lets a remote leader follow a term that ended for cause. It returns at most 1,000.
+func countBlocksUntilRemoteHandover(t *testing.T, cause consensus.Cause) (blockCount int) {
+	h := newHarnessWithHistory(t)
+	h.topology.IsRemote = true
+	h.finalizeUpToSeed(func(*Header) {})
+	h.machine.leaders.monitor.RecordCause(cause)
+	h.startTerm(2 + leadership.Term(slices.Index(h.machine.succession.order.ListLeaders(2), h.self)))
+	for ; blockCount < 1000; blockCount++ {
+		header := listSent[*Proposal](h)[blockCount].Header
+		if header.History.IsHandover {
+			break
+		}
+		h.receiveCertificate(Ballot{Finalize, header.ComputeRef()})
+		h.advanceClock(leadership.DefaultSettings().BlockInterval)
+	}
+	return blockCount
+}
+
+func TestRemoteLeaderHandsOverWithinHalfAMinuteAfterAFailedPredecessor(t *testing.T) {
+	require.InDelta(t, 210, countBlocksUntilRemoteHandover(t, consensus.CauseTimeout), 5)
+}
+
+func TestRemoteLeaderHandsOverAfterAMinuteIfItsPredecessorLied(t *testing.T) {
+	require.InDelta(t, 610, countBlocksUntilRemoteHandover(t, consensus.CauseTransaction), 5)
 }
