@@ -3,7 +3,7 @@
 ## Signatures with AVX-512 IFMA
 
 The multi-scalar multiplication took 12 µs of a mission transaction's 108 in the executor. [A vector kernel](vector-hashing.md#options-that-lost) had stayed an experiment, because nothing checked its result.
-Now gnark-crypto computes the generator's term, which depends on every random weight, and the kernel must reproduce that finite point from all other terms. Otherwise gnark-crypto decides the batch as before.
+Now the kernel must reproduce a given finite point from terms that depend on every random weight. Otherwise gnark-crypto decides the batch as before.
 
 | µs a signature, one core, distinct senders | 32 | 300 | 1,000 | 2,048 |
 |---|---|---|---|---|

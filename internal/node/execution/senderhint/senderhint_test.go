@@ -178,7 +178,7 @@ func BenchmarkVerifyBatch(b *testing.B) {
 			_, _ = crypto.Ecrecover(claims[0].hash[:], claims[0].encoding[:])
 		}
 	})
-	for _, count := range []int{32, 300, 1000, 2048} {
+	for _, count := range []int{3, 32, 100, 300, 400, 1000, 2048} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			for b.Loop() {
 				VerifyBatch(claims[:count], 4)

@@ -14,10 +14,14 @@ import (
 )
 
 const (
-	laneCount  = 8
-	windowBits = 8
-	limbCount  = 5
-	limbBits   = 52
+	laneCount = 8
+	limbCount = 5
+	limbBits  = 52
+	wordBits  = 64
+
+	// Wide windows need half as many additions for each point, but 16 times as many buckets. They are faster from minWidePointCount on.
+	narrowWindowBits, wideWindowBits = 4, 8
+	minWidePointCount                = 700
 )
 
 type (
@@ -26,20 +30,22 @@ type (
 	// projectiveLanes is the homogeneous x, y and z of one point in each lane.
 	projectiveLanes [3][limbCount][laneCount]uint64
 	// bucketTable has a point, padded to 16 limbs, for each digit and lane.
-	bucketTable [1 << windowBits][laneCount][16]uint64
+	bucketTable [1 << wideWindowBits][laneCount][16]uint64
 )
 
 // term is a point, with one digit for each lane. windows_amd64.c depends on the layout.
 type term struct {
 	point  affineLimbs
-	digits uint64
+	digits [laneCount]uint8
 }
 
 // workspace is the scratch memory of ComputeSum.
 type workspace struct {
 	buckets bucketTable
-	// terms[i] has those whose scalar is non-zero in its word at index i.
-	terms [fr.Limbs][]term
+	// points and scalars have the arguments without gnark-crypto's Montgomery factor.
+	points  []affineLimbs
+	scalars [][fr.Limbs]uint64
+	terms   []term
 }
 
 var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
@@ -53,28 +59,45 @@ func splitLimbs(words [fp.Limbs]uint64) [limbCount]uint64 {
 func ComputeSum(points []secp256k1.G1Affine, scalars []fr.Element) (sum secp256k1.G1Jac) {
 	scratch := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(scratch)
+	scratch.points, scratch.scalars = scratch.points[:0], scratch.scalars[:0]
 	for index := range points {
-		point := affineLimbs{splitLimbs(points[index].X.Bits()), splitLimbs(points[index].Y.Bits())}
-		for wordIndex, word := range scalars[index].Bits() {
-			if word != 0 {
-				scratch.terms[wordIndex] = append(scratch.terms[wordIndex], term{point, word})
-			}
-		}
+		scratch.points = append(scratch.points, affineLimbs{splitLimbs(points[index].X.Bits()), splitLimbs(points[index].Y.Bits())})
+		scratch.scalars = append(scratch.scalars, scalars[index].Bits())
+	}
+	windowBits := narrowWindowBits
+	if len(points) >= minWidePointCount {
+		windowBits = wideWindowBits
+	}
+	var sums projectiveLanes
+	sums[1][0] = [laneCount]uint64{1, 1, 1, 1, 1, 1, 1, 1} // The point at infinity has y = 1.
+	for offset := fr.Limbs*wordBits - laneCount*windowBits; offset >= 0; offset -= laneCount * windowBits {
+		addWindows(scratch.selectTerms(offset, windowBits), windowBits, &scratch.buckets, &sums)
 	}
 	sum.X.SetOne()
 	sum.Y.SetOne()
-	for wordIndex := fr.Limbs - 1; wordIndex >= 0; wordIndex-- {
-		var windows projectiveLanes
-		sumWindows(scratch.terms[wordIndex], &scratch.buckets, &windows)
-		scratch.terms[wordIndex] = scratch.terms[wordIndex][:0]
-		for lane := laneCount - 1; lane >= 0; lane-- {
-			for range windowBits {
-				sum.DoubleAssign()
-			}
-			sum.AddAssign(windows.extractPoint(lane))
+	for lane := laneCount - 1; lane >= 0; lane-- {
+		for range windowBits {
+			sum.DoubleAssign()
 		}
+		sum.AddAssign(sums.extractPoint(lane))
 	}
 	return sum
+}
+
+// selectTerms returns the points that have a non-zero digit in the laneCount windows from the bit offset of their scalar.
+func (w *workspace) selectTerms(offset, windowBits int) []term {
+	w.terms = w.terms[:0]
+	for index := range w.scalars {
+		bits := w.scalars[index][offset/wordBits] >> (offset % wordBits)
+		var digits [laneCount]uint8
+		for lane := range digits {
+			digits[lane] = uint8(bits >> (lane * windowBits) & (1<<windowBits - 1))
+		}
+		if digits != [laneCount]uint8{} {
+			w.terms = append(w.terms, term{w.points[index], digits})
+		}
+	}
+	return w.terms
 }
 
 func (p *projectiveLanes) extractPoint(lane int) *secp256k1.G1Jac {

@@ -42,7 +42,7 @@ func computeReference(t testing.TB, points []secp256k1.G1Affine, scalars []fr.El
 
 func TestSumsMatchGnark(t *testing.T) {
 	skipUnlessSupported(t)
-	for _, count := range []int{1, 2, 33, 700} {
+	for _, count := range []int{1, 2, 33, minWidePointCount - 1, minWidePointCount} {
 		for _, wordCount := range []int{1, fr.Limbs} {
 			points, scalars := generatePoints(count), generateScalars("scalar", count, wordCount)
 			require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars))), "%d points, %d words", count, wordCount)
@@ -80,6 +80,8 @@ func TestExtremeCoordinatesMatchGnark(t *testing.T) {
 	}
 	require.Greater(t, len(points), 1000)
 	for _, scalars := range [][]fr.Element{generateScalars("scalar", len(points), fr.Limbs), slices.Repeat([]fr.Element{*new(fr.Element).SetInt64(-1)}, len(points))} {
-		require.True(t, computeReference(t, points, scalars).Equal(new(ComputeSum(points, scalars))))
+		for _, count := range []int{minWidePointCount - 1, len(points)} {
+			require.True(t, computeReference(t, points[:count], scalars[:count]).Equal(new(ComputeSum(points[:count], scalars[:count]))), count)
+		}
 	}
 }

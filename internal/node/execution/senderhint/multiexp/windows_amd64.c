@@ -1,4 +1,4 @@
-// A multi-scalar multiplication on secp256k1, with one window of 8 bits in each lane of AVX-512 IFMA.
+// A multi-scalar multiplication on secp256k1, with one window of up to 8 bits in each lane of AVX-512 IFMA.
 #include <immintrin.h>
 #include <stdint.h>
 #include <stddef.h>
@@ -64,6 +64,16 @@ static IFMA void add_points(point *a, const point *b) {
   element xx = multiply_elements(a->x, b->x), yy = multiply_elements(a->y, b->y), zz = multiply_elements(a->z, b->z);
   *a = finish_addition(xx, yy, zz, compute_cross_term(a->x, a->y, b->x, b->y, xx, yy), compute_cross_term(a->y, a->z, b->y, b->z, yy, zz), compute_cross_term(a->x, a->z, b->x, b->z, xx, zz));
 }
+static IFMA void double_point(point *a) {
+  element yy = multiply_elements(a->y, a->y), scaled_zz = normalize_element(scale_element(multiply_elements(a->z, a->z), 21));
+  element xy = normalize_element(scale_element(multiply_elements(a->x, a->y), 2)), yz = multiply_elements(a->y, a->z);
+  element sum = normalize_element(add_elements(yy, scaled_zz)), scaled_yy = normalize_element(scale_element(yy, 8));
+  element difference = normalize_element(subtract_elements(yy, normalize_element(scale_element(scaled_zz, 3))));
+  *a = (point){
+      multiply_elements(xy, difference),
+      normalize_element(add_elements(multiply_elements(sum, difference), multiply_elements(scaled_yy, scaled_zz))),
+      multiply_elements(scaled_yy, yz)};
+}
 INLINE point add_affine_point(point a, element x, element y) {
   element xx = multiply_elements(a.x, x), yy = multiply_elements(a.y, y);
   return finish_addition(xx, yy, a.z, compute_cross_term(a.x, a.y, x, y, xx, yy), add_elements(multiply_elements(y, a.z), a.y), add_elements(multiply_elements(x, a.z), a.x));
@@ -92,10 +102,11 @@ INLINE point load_buckets(bucket_table buckets, const uint8_t *digits) {
   return loaded.value;
 }
 
-// sum_windows stores in each lane of result the sum of the terms' points, each multiplied by its digit for that lane.
-IFMA void sum_windows(const term *terms, size_t term_count, bucket_table buckets, uint64_t *result) {
-  memset(buckets, 0, sizeof(bucket_table));
-  for (int digit = 0; digit < 256; digit++) for (int lane = 0; lane < 8; lane++) buckets[digit][lane][0][5] = 1; // The point at infinity has y = 1.
+// add_windows shifts each lane of sums by 8 windows, and adds the terms' points, each multiplied by its digit for that lane.
+IFMA void add_windows(const term *terms, size_t term_count, int window_bits, bucket_table buckets, uint64_t *sums) {
+  const int digit_count = 1 << window_bits;
+  memset(buckets, 0, digit_count * sizeof buckets[0]);
+  for (int digit = 0; digit < digit_count; digit++) for (int lane = 0; lane < 8; lane++) buckets[digit][lane][0][5] = 1; // The point at infinity has y = 1.
   for (size_t index = 0; index < term_count; index++) {
     const uint8_t *digits = terms[index].digits;
     element x, y;
@@ -106,12 +117,14 @@ IFMA void sum_windows(const term *terms, size_t term_count, bucket_table buckets
     UNROLL for (int lane = 0; lane < 8; lane++) { buckets[digits[lane]][lane][0] = sum.rows[lane]; buckets[digits[lane]][lane][1] = sum.rows[8 + lane]; }
   }
   point running = {0}, total;
-  running.y.limbs[0] = BROADCAST(1), total = running;
-  for (int digit = 255; digit > 0; digit--) {
+  running.y.limbs[0] = BROADCAST(1);
+  memcpy(&total, sums, sizeof total);
+  for (int bit = 0; bit < 8 * window_bits; bit++) double_point(&total);
+  for (int digit = digit_count - 1; digit > 0; digit--) {
     uint8_t same_digits[8];
     memset(same_digits, digit, 8);
     point bucket = load_buckets(buckets, same_digits);
     add_points(&running, &bucket), add_points(&total, &running);
   }
-  memcpy(result, &total, sizeof total);
+  memcpy(sums, &total, sizeof total);
 }

@@ -5,4 +5,4 @@ package multiexp
 // IsSupported reports whether the processor can run ComputeSum.
 func IsSupported() bool { return false }
 
-func sumWindows([]term, *bucketTable, *projectiveLanes) { panic("multiexp needs amd64") }
+func addWindows([]term, int, *bucketTable, *projectiveLanes) { panic("multiexp needs amd64") }
