@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/ethereum/go-ethereum/trie"
 	"golang.org/x/time/rate"
 
 	"github.com/pinchain/pinchain/internal/node/coldstore"
@@ -17,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
 const (
@@ -44,6 +44,21 @@ func EncodeBlock(block *Block) []byte {
 	return EncodeBlockParts(block.Header(), chainstore.EncodeTransactions(block.Transactions()), chainstore.EncodeReceipts(block.Receipts))
 }
 
+// GetEncodedBlock is EncodeBlock for the result of GetBlock, without decoding a stored block.
+func (c *Chain) GetEncodedBlock(height protocol.Height) ([]byte, error) {
+	if err := c.checkExecuted(height); err != nil {
+		return nil, err
+	}
+	if block, found := c.recentBlocks.getValue(height); found {
+		return EncodeBlock(block), nil
+	}
+	header, transactions, receipts, err := c.stores.blocks.GetBlockParts(height)
+	if err != nil {
+		return nil, err
+	}
+	return EncodeBlockParts(header, transactions, receipts), nil
+}
+
 // EncodeBlockParts is EncodeBlock for the results of FindColdContent.
 func EncodeBlockParts(header *types.Header, transactions [][]byte, receipts rlp.RawValue) []byte {
 	return protocol.MustEncodeRLP([]any{header, transactions, receipts})
@@ -58,33 +73,38 @@ func DecodeHeader(encoding []byte, expectedHash common.Hash) (*types.Header, err
 	return header, nil
 }
 
-// decodeLists costs time in proportion to the real block of header, and memory in proportion to b.
-func (b *transferredBlock) decodeLists(header *types.Header, payload *protocol.SealedPayload) (types.Transactions, []*types.ReceiptForStorage, error) {
+// decodeBlock costs time in proportion to the real block of header, and memory in proportion to b.
+func (b *transferredBlock) decodeBlock(header *types.Header, payload *protocol.SealedPayload, signer types.Signer) (*Block, error) {
 	// The system transaction is not in the payload.
 	if count, maxCount := b.Transactions.Len(), len(payload.Transactions)+1; count > maxCount || b.Receipts.Len() != count {
-		return nil, nil, fmt.Errorf("it has %d transactions and %d receipts, expected equal counts of at most %d", count, b.Receipts.Len(), maxCount)
+		return nil, fmt.Errorf("it has %d transactions and %d receipts, expected equal counts of at most %d", count, b.Receipts.Len(), maxCount)
 	}
 	maxBytes := uint64(len(payload.Encoding)) + header.GasUsed/minGasPerReceiptByte + maxSystemBytes
 	if byteCount := b.Transactions.Size() + b.Receipts.Size(); byteCount > maxBytes {
-		return nil, nil, fmt.Errorf("it has %d bytes, expected at most %d for its payload and gas", byteCount, maxBytes)
+		return nil, fmt.Errorf("it has %d bytes, expected at most %d for its payload and gas", byteCount, maxBytes)
 	}
+	block := &Block{Payload: payload.PayloadHeader, QueryCount: header.Nonce.Uint64()}
 	encodings, err := b.Transactions.Items()
-	if err != nil || types.DeriveSha(encodedTransactions(encodings), trie.NewStackTrie(nil)) != header.TxHash {
-		return nil, nil, fmt.Errorf("its transactions do not match root %s", header.TxHash)
+	if block.TransactionTrie = listtrie.BuildTrie(encodedTransactions(encodings)); err != nil || block.TransactionTrie.Root != header.TxHash {
+		return nil, fmt.Errorf("its transactions do not match root %s", header.TxHash)
 	}
 	encoded := encodedReceipts{}
 	for iterator := b.Receipts.ContentIterator(); iterator.Next(); {
 		transaction := new(types.Transaction)
 		if err := transaction.UnmarshalBinary(encodings[len(encoded.receipts)]); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		encoded.transactions, encoded.receipts = append(encoded.transactions, transaction), append(encoded.receipts, iterator.Value())
 	}
-	if types.DeriveSha(&encoded, trie.NewStackTrie(nil)) != header.ReceiptHash || encoded.err != nil {
-		return nil, nil, fmt.Errorf("its receipts do not match root %s", header.ReceiptHash)
+	if block.ReceiptTrie = listtrie.BuildTrie(&encoded); block.ReceiptTrie.Root != header.ReceiptHash || encoded.err != nil {
+		return nil, fmt.Errorf("its receipts do not match root %s", header.ReceiptHash)
 	}
 	receipts, err := b.Receipts.Items()
-	return encoded.transactions, receipts, err
+	if err != nil {
+		return nil, err
+	}
+	block.RestoreContent(header, chainstore.DecodedBody{Transactions: encoded.transactions, Encodings: encodings, Receipts: receipts}, signer)
+	return block, nil
 }
 
 // DecodeBlock returns the block with expectedHash, which was derived from payload. It verifies or
@@ -114,20 +134,9 @@ func (c *Chain) DecodeBlockWithoutSenders(encoding []byte, expectedHash common.H
 	if err != nil || header.MixDigest != payload.Hash {
 		return nil, errkind.Invalidf("the header of block %d does not match hash %s and its payload", payload.Height, expectedHash)
 	}
-	transactions, receipts, err := transferred.decodeLists(header, payload)
+	block, err := transferred.decodeBlock(header, payload, c.processor.transactions.signer)
 	if err != nil {
 		return nil, errkind.Invalidf("decode block %d: %w", payload.Height, err)
-	}
-	block := &Block{
-		Block:   types.NewBlockWithHeader(header).WithBody(types.Body{Transactions: transactions, Withdrawals: types.Withdrawals{}}),
-		Payload: payload.PayloadHeader, QueryCount: header.Nonce.Uint64(),
-	}
-	for _, receipt := range receipts {
-		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))
-	}
-	err = block.Receipts.DeriveFields(c.processor.chainConfig, expectedHash, block.NumberU64(), header.Time, header.BaseFee, nil, transactions)
-	if err != nil {
-		return nil, errkind.Invalidf("receipts of block %d: %w", payload.Height, err)
 	}
 	return block, nil
 }

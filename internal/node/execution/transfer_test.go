@@ -106,6 +106,11 @@ func TestSkippedAndPrunedBlocksAreAnErrorUntilBackfilled(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, chain.BackfillBlocks([]*execution.Block{decoded}))
 		require.NoError(t, errors.Join(readAll()...))
+		for _, source := range []*execution.Chain{chain, h.Chain} { // Only the second has the block in memory.
+			encoding, err := source.GetEncodedBlock(height)
+			require.NoError(t, err)
+			require.Equal(t, execution.EncodeBlock(expected), encoding)
+		}
 	}
 	_, found, err := chain.GetTransactionLocation(common.Hash{1})
 	require.NoError(t, err)

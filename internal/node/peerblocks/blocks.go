@@ -1,8 +1,6 @@
 package peerblocks
 
 import (
-	"sync"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -16,23 +14,19 @@ const transactionOverheadBytes = 2 << 10
 
 // Block is a certified block from a peer. It is never mutated.
 type Block struct {
-	// Block has no Senders, because recovering them all would cost a sixth of an execution.
+	// Block has no Senders, because recovering them all would cost a sixth of an execution. It has its tries.
 	*execution.Block
 	signer      types.Signer
 	proof       receiptproof.BlockProof
-	getProver   func() (*receiptproof.Prover, error)
 	indexByHash map[common.Hash]uint
 	byteCount   int
 }
 
 func newBlock(decoded *execution.Block, proof receiptproof.BlockProof, signer types.Signer) *Block {
 	b := &Block{Block: decoded, signer: signer, proof: proof, indexByHash: make(map[common.Hash]uint, len(decoded.Receipts))}
-	b.getProver = sync.OnceValues(func() (*receiptproof.Prover, error) {
-		return receiptproof.NewProver(decoded.Header(), decoded.Transactions(), decoded.Receipts)
-	})
 	for index, receipt := range decoded.Receipts {
 		b.indexByHash[receipt.TxHash] = uint(index)
-		// The tries of the prover have a second copy of the data.
+		// The tries have a second copy of the data.
 		b.byteCount += transactionOverheadBytes + 2*(int(decoded.Transactions()[index].Size())+int(receipt.Size()))
 	}
 	return b
@@ -58,12 +52,9 @@ func (b *Block) RecoverSenders() (_ *execution.Block, err error) {
 }
 
 // ProveReceipt returns the encoded proof of the receipt at index.
-func (b *Block) ProveReceipt(index uint) ([]byte, error) {
-	prover, err := b.getProver()
-	if err != nil {
-		return nil, err
-	}
-	return prover.ProveReceipt(b.proof, uint32(index)), nil
+func (b *Block) ProveReceipt(index uint) []byte {
+	prover := receiptproof.Prover{Transactions: b.TransactionTrie, Receipts: b.ReceiptTrie}
+	return prover.ProveReceipt(b.proof, uint32(index))
 }
 
 // Blocks has consecutive heights, in ascending order. Its elements are never replaced.

@@ -32,7 +32,7 @@ const ancestorInterval = time.Second / checkpoint.AncestorsPerSecond
 func (api pinAPI) GetReceiptProof(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	return api.server.serveFetched(ctx, false, func(ctx context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
 		if location, isFetched := fetched.FindTransaction(hash); isFetched {
-			return fetched.FindBlock(location.Height).ProveReceipt(location.Index)
+			return fetched.FindBlock(location.Height).ProveReceipt(location.Index), nil
 		}
 		location, err := api.server.locateTransaction(chain, hash)
 		if err != nil {
@@ -121,7 +121,7 @@ func (s *Server) buildAncestorProof(height protocol.Height) (proof receiptproof.
 // waitForProof returns the proof of an executed or fetched transaction, once its block is certified.
 func (s *Server) waitForProof(ctx context.Context, location execution.TransactionLocation) (any, error) {
 	if fetched := s.config.PeerBlocks.Load().FindBlock(location.Height); fetched != nil {
-		return fetched.ProveReceipt(location.Index)
+		return fetched.ProveReceipt(location.Index), nil
 	}
 	// Tries that execution did not keep are hashed first, while the checkpoint votes are in flight.
 	prover, err := s.provers.getValue(location.Height)

@@ -36,7 +36,7 @@ type Block struct {
 	BatchVerifiedCount int
 	// QueryCount is the number of output and confirmation lookups, reverted calls included.
 	QueryCount uint64
-	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are not stored either.
+	// TransactionTrie and ReceiptTrie save hashing the block again for proofs. They are nil in a block that was read from disk.
 	TransactionTrie, ReceiptTrie *listtrie.Trie
 }
 

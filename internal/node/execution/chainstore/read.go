@@ -66,28 +66,30 @@ func (s *Store) GetBlock(height protocol.Height) (*Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	var receipts []*types.ReceiptForStorage
-	transactions, err := make(types.Transactions, len(stored.transactions)), rlp.DecodeBytes(stored.body.Receipts, &receipts)
-	for index, encoding := range stored.transactions {
-		transactions[index] = new(types.Transaction)
-		err = cmp.Or(err, transactions[index].UnmarshalBinary(encoding))
+	body := DecodedBody{Transactions: make(types.Transactions, len(stored.transactions)), Encodings: stored.transactions}
+	err = rlp.DecodeBytes(stored.body.Receipts, &body.Receipts)
+	for index, encoding := range body.Encodings {
+		body.Transactions[index] = new(types.Transaction)
+		err = cmp.Or(err, body.Transactions[index].UnmarshalBinary(encoding))
 	}
 	if err != nil {
 		return nil, errkind.Corruptf("decode block %d: %w", height, err)
 	}
-	block := &Block{
-		Block:      types.NewBlockWithHeader(stored.header.Header).WithBody(types.Body{Transactions: transactions, Withdrawals: types.Withdrawals{}}),
-		Senders:    stored.body.Senders,
-		Payload:    stored.header.Payload,
-		QueryCount: stored.header.QueryCount,
+	if len(body.Receipts) != len(body.Transactions) {
+		return nil, errkind.Corruptf("block %d has %d receipts for %d transactions", height, len(body.Receipts), len(body.Transactions))
 	}
-	for _, receipt := range receipts {
-		block.Receipts = append(block.Receipts, (*types.Receipt)(receipt))
-	}
-	if err := block.Receipts.DeriveFields(s.chainConfig, block.Hash(), block.NumberU64(), block.Time(), block.BaseFee(), nil, block.Transactions()); err != nil {
-		return nil, errkind.Corruptf("block %d: %w", height, err)
-	}
+	block := &Block{Senders: stored.body.Senders, Payload: stored.header.Payload, QueryCount: stored.header.QueryCount}
+	block.RestoreContent(stored.header.Header, body, types.LatestSigner(s.chainConfig))
 	return block, nil
+}
+
+// GetBlockParts returns the header at height, and the results of EncodeTransactions and EncodeReceipts. It decodes neither list.
+func (s *Store) GetBlockParts(height protocol.Height) (_ *types.Header, transactions [][]byte, receipts rlp.RawValue, _ error) {
+	stored, err := s.readStoredBlock(height)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return stored.header.Header, stored.transactions, stored.body.Receipts, nil
 }
 
 // GetTransaction returns the transaction at a result of GetTransactionLocation. It decodes no other

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/time/rate"
 
-	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
@@ -147,11 +146,7 @@ func (s *server) readHistoryItem(kind itemKind, height protocol.Height) ([]byte,
 		}
 		return payload.Encoding, nil
 	case kindBlock:
-		block, err := s.config.Chain.GetBlock(height)
-		if err != nil {
-			return nil, err
-		}
-		return execution.EncodeBlock(block), nil
+		return s.config.Chain.GetEncodedBlock(height)
 	case kindHeader:
 		header, err := s.config.Chain.GetHeader(height)
 		if err != nil {
