@@ -41,3 +41,12 @@ func (c *sizedCache[K, V]) addValue(key K, value V) {
 		c.usedBytes -= c.estimateBytes(evicted)
 	}
 }
+
+func (c *sizedCache[K, V]) removeValue(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if value, exists := c.entries.Peek(key); exists {
+		c.entries.Remove(key)
+		c.usedBytes -= c.estimateBytes(value)
+	}
+}

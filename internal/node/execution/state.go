@@ -79,6 +79,14 @@ func (s *State) GetBalance(address common.Address) (balance *uint256.Int, err er
 	return balance, err
 }
 
+// SenderState is the result of State.GetSender.
+type SenderState = state.Sender
+
+// GetSender returns the nonce and the balance of address, and whether it has code. It ignores OverrideAccounts.
+func (s *State) GetSender(address common.Address) (SenderState, error) {
+	return s.snapshot.GetSender(address)
+}
+
 // GetCode returns the code of address. The caller must not modify it.
 func (s *State) GetCode(address common.Address) (code []byte, err error) {
 	err = s.readStateDB(func(stateDB vm.StateDB) { code = stateDB.GetCode(address) })

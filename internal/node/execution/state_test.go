@@ -96,6 +96,23 @@ func checkCounter(chain *execution.Chain, height protocol.Height) error {
 	return err
 }
 
+func TestGetSenderEqualsTheSeparateReads(t *testing.T) {
+	h := newHarness(t)
+	h.ExecuteBlock(nil, h.SignCall(h.Accounts[0], &counter, nil))
+	for range 2 { // The second state is read from the disk.
+		state := h.GetHeadState()
+		for _, address := range []common.Address{h.Accounts[0].Address, h.Accounts[1].Address, counter, {0xee}} {
+			nonce, nonceErr := state.GetNonce(address)
+			balance, balanceErr := state.GetBalance(address)
+			code, codeErr := state.GetCode(address)
+			sender, err := state.GetSender(address)
+			require.NoError(t, errors.Join(nonceErr, balanceErr, codeErr, err))
+			require.Equal(t, execution.SenderState{Nonce: nonce, Balance: *balance, IsDelegated: len(code) > 0}, sender)
+		}
+		h.Reopen()
+	}
+}
+
 func TestConcurrentReadsAreCorrectOrPruned(t *testing.T) {
 	t.Parallel()
 	const blockCount = execution.RecentStateCount + 72
@@ -115,6 +132,8 @@ func TestConcurrentReadsAreCorrectOrPruned(t *testing.T) {
 	require.NoError(t, readers.Wait())
 
 	_, err := genesisState.GetBalance(h.Accounts[0].Address)
+	require.ErrorIs(t, err, execution.ErrStatePruned)
+	_, err = genesisState.GetSender(h.Accounts[0].Address)
 	require.ErrorIs(t, err, execution.ErrStatePruned)
 	_, err = h.Chain.GetState(0)
 	require.ErrorIs(t, err, execution.ErrStatePruned)

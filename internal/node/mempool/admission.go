@@ -6,10 +6,8 @@ import (
 	"math/big"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -46,14 +44,11 @@ func (p *Pool) newEntry(locks poolLocks, transaction *execution.Transaction) (*E
 	if err != nil {
 		return nil, err
 	}
-	options := &txpool.ValidationOptions{
-		Config: p.chainConfig, MaxSize: maxTransactionBytes, MinTip: common.Big0,
-		Accept: 1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
-	}
-	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, options); err != nil {
+	if err := txpool.ValidateTransaction(transaction.Transaction, head.header, p.signer, &p.validation); err != nil {
 		return nil, err
 	}
-	candidate := &Entry{Transaction: transaction, offer: newOffer(transaction.Transaction), nonce: transaction.Nonce()}
+	candidate := &Entry{Transaction: transaction, fingerprint: p.table.computeFingerprint(transaction.Raw)}
+	candidate.offer, candidate.nonce = peekOffer(transaction.Raw)
 	if hasOverflowed := candidate.cost.SetFromBig(transaction.Cost()); hasOverflowed {
 		return nil, fmt.Errorf("%w: transaction cost exceeds 256 bits", core.ErrInsufficientFunds)
 	}

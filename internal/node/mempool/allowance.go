@@ -36,7 +36,7 @@ func (a *Allowance) ChargeTransaction(cost time.Duration) { a.used += min(cost, 
 
 // EstimateForwardingCost returns what transaction uses of the limits on forwarding and relaying. It need not be pooled.
 func (p *Pool) EstimateForwardingCost(transaction *execution.Transaction) time.Duration {
-	offered := newOffer(transaction.Transaction)
+	offered, _ := peekOffer(transaction.Raw)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return computeForwardingCost(transaction.Raw, p.capacity.ComputeCost(p.estimator.estimateUse(transaction.Sender, &offered).Work.Work))

@@ -107,11 +107,12 @@ func (p *Pool) recordUsage(block *execution.Block) {
 	usage, baseFee := block.GetUsage(), ClampFee(block.BaseFee())
 	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.capacity.IsFull(usage)}
 	p.estimator.decayUsages(recent.duration)
+	payload := p.payloads.findPayload(block.PayloadHash())
 	for index, work := range block.Works {
 		if block.Senders[index] == system.Sender {
 			continue
 		}
-		offered, cost := newOffer(block.Transactions()[index]), time.Duration(0)
+		offered, cost := readOffer(block, payload, index), time.Duration(0)
 		if recent.isFull {
 			cost = p.capacity.ComputeCost(work.Work)
 			recent.payments = append(recent.payments, payment{offered.getTip(baseFee), cost})
@@ -148,11 +149,16 @@ func (p *Pool) applyBlock(block *execution.Block) {
 				executed.submission.location = &execution.TransactionLocation{Height: block.Height(), Index: uint(index)}
 			}
 			t.removeEntry(executed, nil)
+			executed.LeaveCache()
 		}
 		t.advanceNonce(a, transaction.Nonce()+1)
 		a.advancedAt = now
 		if len(a.entries) > 0 {
-			deductCost(&a.Balance, uint256.MustFromBig(transaction.Cost()))
+			if executed != nil {
+				deductCost(&a.Balance, &executed.cost)
+			} else {
+				deductCost(&a.Balance, uint256.MustFromBig(transaction.Cost()))
+			}
 			p.unblockRanks(a, a.Nonce, now)
 		}
 		if executed != nil {
@@ -199,33 +205,26 @@ func (t *table) applyAuthorizations(e *Entry) {
 }
 
 // SenderState is a sender's account in executed state.
-type SenderState struct {
-	Nonce   uint64
-	Balance uint256.Int
-	// IsDelegated means that the account has EIP-7702 code.
-	IsDelegated bool
-}
+type SenderState = execution.SenderState
 
 // ReadSender returns the account of address in state.
 func ReadSender(state State, address common.Address) (SenderState, error) {
-	nonce, nonceErr := state.GetNonce(address)
-	balance, balanceErr := state.GetBalance(address)
-	code, codeErr := state.GetCode(address)
-	if err := errors.Join(nonceErr, balanceErr, codeErr); err != nil {
+	sender, err := state.GetSender(address)
+	if err != nil {
 		return SenderState{}, fmt.Errorf("read account %s: %w", address, err)
 	}
-	return SenderState{Nonce: nonce, Balance: *balance, IsDelegated: len(code) > 0}, nil
+	return sender, nil
 }
 
 // accessSenders reads the state of addresses without the mutex. It then updates their accounts and
-// calls access under the mutex, while that state is still the head's.
-func (p *Pool) accessSenders(locks poolLocks, addresses []common.Address, access func(map[common.Address]SenderState) error) error {
+// calls access with the state of each under the mutex, while that state is still the head's.
+func (p *Pool) accessSenders(locks poolLocks, addresses []common.Address, access func([]SenderState) error) error {
 	for range maxStateReadAttempts {
 		head, err := p.syncHead(locks)
 		if err != nil {
 			return err
 		}
-		senders, err := readSenders(head.state, addresses...)
+		senders, err := readSenders(head.state, addresses)
 		if errors.Is(err, execution.ErrStatePruned) {
 			continue
 		} else if err != nil {
@@ -233,10 +232,10 @@ func (p *Pool) accessSenders(locks poolLocks, addresses []common.Address, access
 		}
 		if isCurrent, err := p.runAtHead(locks, head, func() error {
 			now := p.config.Now()
-			for _, address := range addresses {
+			for index, address := range addresses {
 				if a := p.table.accountByAddress[address]; a != nil {
-					a.Balance, a.IsDelegated, a.readHeight = senders[address].Balance, senders[address].IsDelegated, head.Height()
-					p.table.advanceNonce(a, senders[address].Nonce)
+					a.Balance, a.IsDelegated, a.readHeight = senders[index].Balance, senders[index].IsDelegated, head.Height()
+					p.table.advanceNonce(a, senders[index].Nonce)
 					p.unblockRanks(a, a.Nonce, now)
 				}
 			}
@@ -248,19 +247,12 @@ func (p *Pool) accessSenders(locks poolLocks, addresses []common.Address, access
 	return errCatchingUp
 }
 
-func readSenders(state State, addresses ...common.Address) (map[common.Address]SenderState, error) {
-	senders := make(map[common.Address]SenderState)
-	for _, address := range addresses {
-		if _, isRead := senders[address]; isRead {
-			continue
-		}
-		sender, err := ReadSender(state, address)
-		if err != nil {
-			return nil, err
-		}
-		senders[address] = sender
+func readSenders(state State, addresses []common.Address) (senders []SenderState, err error) {
+	senders = make([]SenderState, len(addresses))
+	for index := 0; index < len(addresses) && err == nil; index++ {
+		senders[index], err = ReadSender(state, addresses[index])
 	}
-	return senders, nil
+	return senders, err
 }
 
 // runAtHead runs call under the mutex, unless head has been superseded.

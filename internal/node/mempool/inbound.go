@@ -94,10 +94,10 @@ func (p *Pool) AdmitReceived(batch []Received) error {
 	for index, received := range batch {
 		addresses[index] = received.Sender
 	}
-	return p.accessSenders(p.peerLocks, addresses, func(senders map[common.Address]SenderState) error {
+	return p.accessSenders(p.peerLocks, addresses, func(senders []SenderState) error {
 		now := p.config.Now()
-		for _, received := range batch {
-			p.admitFromPeer(received, senders[received.Sender], now)
+		for index, received := range batch {
+			p.admitFromPeer(received, senders[index], now)
 		}
 		return nil
 	})

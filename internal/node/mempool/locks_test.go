@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -20,9 +19,7 @@ import (
 // emptyState can be read while the ledger changes.
 type emptyState struct{}
 
-func (emptyState) GetNonce(common.Address) (uint64, error)         { return 0, nil }
-func (emptyState) GetBalance(common.Address) (*uint256.Int, error) { return new(uint256.Int), nil }
-func (emptyState) GetCode(common.Address) ([]byte, error)          { return nil, nil }
+func (emptyState) GetSender(common.Address) (SenderState, error) { return SenderState{}, nil }
 
 func countGateWaiters() int {
 	stacks := make([]byte, 1<<20)

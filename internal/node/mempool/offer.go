@@ -8,6 +8,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // offer is what a transaction bids and asks for. It needs no sender recovery.
@@ -24,6 +27,17 @@ func newOffer(transaction *types.Transaction) offer {
 		feeCap: ClampFee(transaction.GasFeeCap()), tipCap: ClampFee(transaction.GasTipCap()),
 		gasLimit: transaction.Gas(), byteCount: int(transaction.Size()), class: classifyCall(transaction),
 	}
+}
+
+// readOffer returns that of the user's transaction at index of block. payload is that of block, or nil, which is slower.
+func readOffer(block *execution.Block, payload *protocol.SealedPayload, index int) offer {
+	transactions := block.Transactions()
+	if payload == nil || len(block.EntryIndexes) == 0 {
+		return newOffer(transactions[index])
+	}
+	systemCount := len(transactions) - len(block.EntryIndexes)
+	peeked, _ := peekOffer(payload.Transactions[block.EntryIndexes[index-systemCount]])
+	return peeked
 }
 
 // peekOffer returns the result of newOffer and the nonce for an encoded transaction, without allocating.

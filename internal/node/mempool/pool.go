@@ -24,9 +24,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/txpool"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/p2p"
@@ -63,9 +62,7 @@ type Chain interface {
 
 // State is the part of execution.State that the transaction path reads.
 type State interface {
-	GetNonce(common.Address) (uint64, error)
-	GetBalance(common.Address) (*uint256.Int, error)
-	GetCode(common.Address) ([]byte, error)
+	GetSender(common.Address) (SenderState, error)
 }
 
 // Config describes a node to its transaction path. No function may block.
@@ -109,8 +106,8 @@ type Environment struct {
 type Pool struct {
 	config      Config
 	environment Environment
-	chainConfig *params.ChainConfig
 	signer      types.Signer
+	validation  txpool.ValidationOptions
 
 	// headMutex serializes updates of head. It is taken before mutex.
 	headMutex sync.Mutex
@@ -144,7 +141,11 @@ type Pool struct {
 func New(config Config, environment Environment) *Pool {
 	chainConfig := execution.NewChainConfig(config.Network)
 	p := &Pool{
-		config: config, environment: environment, chainConfig: chainConfig, signer: types.LatestSigner(chainConfig),
+		config: config, environment: environment, signer: types.LatestSigner(chainConfig),
+		validation: txpool.ValidationOptions{
+			Config: chainConfig, MaxSize: maxTransactionBytes, MinTip: common.Big0,
+			Accept: 1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
+		},
 		table: newTable(), local: &quota{limit: maxLocalWeight, shared: new(int)}, estimator: newEstimator(),
 	}
 	p.directLocks, p.clientLocks, p.peerLocks = poolLocks{head: &p.headMutex, table: &p.mutex}, p.newGatedLocks(), p.newGatedLocks()
@@ -181,8 +182,8 @@ func (p *Pool) GetPendingNonce(address common.Address) (uint64, error) {
 
 // GetPendingNonceFrom is GetPendingNonce for a caller that knows the nonces below minNonce to be used.
 func (p *Pool) GetPendingNonceFrom(address common.Address, minNonce uint64) (nonce uint64, err error) {
-	err = p.accessSenders(p.clientLocks, []common.Address{address}, func(senders map[common.Address]SenderState) error {
-		nonce = p.table.accountByAddress[address].findMissingNonce(max(senders[address].Nonce, minNonce))
+	err = p.accessSenders(p.clientLocks, []common.Address{address}, func(senders []SenderState) error {
+		nonce = p.table.accountByAddress[address].findMissingNonce(max(senders[0].Nonce, minNonce))
 		return nil
 	})
 	return nonce, err

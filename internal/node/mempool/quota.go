@@ -61,8 +61,12 @@ func (e *Entry) setQuota(charged *quota) {
 
 // reserveCapacity evicts entries until charged has room for candidate. It evicts none of charged that rank before candidate.
 func (p *Pool) reserveCapacity(charged *quota, candidate *Entry, sender SenderState, now time.Time) error {
-	weight, rank := ComputeWeight(candidate.Raw), p.rankCandidate(candidate, &sender, charged, now)
-	for charged.weight+weight > charged.limit || *charged.shared+weight > MaxSharedWeight {
+	weight := ComputeWeight(candidate.Raw)
+	lacksRoom := func() bool { return charged.weight+weight > charged.limit || *charged.shared+weight > MaxSharedWeight }
+	if !lacksRoom() {
+		return nil
+	}
+	for rank := p.rankCandidate(candidate, &sender, charged, now); lacksRoom(); {
 		victim := charged
 		if charged.weight+weight <= charged.limit {
 			victim = slices.MaxFunc(p.peers, func(a, b *quota) int { return cmp.Compare(a.weight, b.weight) })

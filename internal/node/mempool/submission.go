@@ -120,9 +120,9 @@ func (p *Pool) admitUnrecovered(client Client, raw []byte, tip int64) (submissio
 		return nil, true, err
 	}
 	isUnpaid = true
-	err = p.accessSenders(p.clientLocks, []common.Address{candidate.Sender}, func(senders map[common.Address]SenderState) (err error) {
+	err = p.accessSenders(p.clientLocks, []common.Address{candidate.Sender}, func(senders []SenderState) (err error) {
 		previousCount := len(p.local.entries)
-		submission, err = p.admitLocal(client, candidate, senders[candidate.Sender])
+		submission, err = p.admitLocal(client, candidate, senders[0])
 		isUnpaid = len(p.local.entries) <= previousCount
 		return err
 	})

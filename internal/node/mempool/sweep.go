@@ -41,7 +41,7 @@ func (p *Pool) Tick() error {
 	if len(stale) == 0 {
 		return nil
 	}
-	if err := p.accessSenders(p.directLocks, stale, func(map[common.Address]SenderState) error { return nil }); !errors.Is(err, errCatchingUp) {
+	if err := p.accessSenders(p.directLocks, stale, func([]SenderState) error { return nil }); !errors.Is(err, errCatchingUp) {
 		return err
 	}
 	return nil
@@ -104,7 +104,7 @@ func (p *Pool) beginSweep(now time.Time) []*account {
 	defer p.mutex.Unlock()
 	t := p.table
 	if now.Sub(t.rotatedAt) >= peerLifetime {
-		t.wasExecuted, t.rotatedAt = [2]map[uint64]bool{make(map[uint64]bool), t.wasExecuted[0]}, now
+		t.wasExecuted, t.rotatedAt = [2]map[uint64]struct{}{make(map[uint64]struct{}, len(t.wasExecuted[0])), t.wasExecuted[0]}, now
 	}
 	return slices.Clone(t.accounts)
 }

@@ -15,12 +15,14 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// Entry is a pooled transaction. Only the embedded transaction may be read without the pool's mutex.
+// Entry is a pooled transaction. Only the embedded transaction and Nonce may be read without the pool's mutex.
 type Entry struct {
 	*execution.Transaction
 	offer
 	nonce uint64
-	cost  uint256.Int
+	// fingerprint is the key in table.entryByFingerprint.
+	fingerprint uint64
+	cost        uint256.Int
 	// sequence numbers the entries in order of arrival.
 	sequence uint64
 
@@ -49,6 +51,9 @@ type Entry struct {
 	age time.Duration
 }
 
+// Nonce returns that of the transaction, without following its two pointers.
+func (e *Entry) Nonce() uint64 { return e.nonce }
+
 // table indexes the entries.
 type table struct {
 	entryByHash map[common.Hash]*Entry
@@ -61,7 +66,7 @@ type table struct {
 	lastSequence       uint64
 	// wasExecuted has the fingerprints of the transactions that were executed since rotatedAt, and then of those in the peerLifetime before it.
 	// Slower peers still send these, and copies of them may await validation.
-	wasExecuted [2]map[uint64]bool
+	wasExecuted [2]map[uint64]struct{}
 	rotatedAt   time.Time
 	// stale has the accounts whose state the next ticks read again.
 	stale []*account
@@ -75,23 +80,29 @@ func newTable() *table {
 	return &table{
 		entryByHash:        make(map[common.Hash]*Entry),
 		entryByFingerprint: make(map[uint64]*Entry),
-		wasExecuted:        [2]map[uint64]bool{make(map[uint64]bool)},
+		wasExecuted:        [2]map[uint64]struct{}{make(map[uint64]struct{})},
 		seed:               maphash.MakeSeed(),
 		accountByAddress:   make(map[common.Address]*account),
 	}
 }
 
+// computeFingerprint needs no mutex.
+func (t *table) computeFingerprint(raw []byte) uint64 { return maphash.Bytes(t.seed, raw) }
+
 // findEncoding returns nil unless raw is pooled.
 func (t *table) findEncoding(raw []byte) *Entry {
-	return t.entryByFingerprint[maphash.Bytes(t.seed, raw)]
+	return t.entryByFingerprint[t.computeFingerprint(raw)]
 }
 
 func (t *table) isRecentlyExecuted(raw []byte) bool {
-	fingerprint := maphash.Bytes(t.seed, raw)
-	return t.wasExecuted[0][fingerprint] || t.wasExecuted[1][fingerprint]
+	fingerprint := t.computeFingerprint(raw)
+	return slices.ContainsFunc(t.wasExecuted[:], func(fingerprints map[uint64]struct{}) bool {
+		_, isExecuted := fingerprints[fingerprint]
+		return isExecuted
+	})
 }
 
-func (t *table) markExecuted(raw []byte) { t.wasExecuted[0][maphash.Bytes(t.seed, raw)] = true }
+func (t *table) markExecuted(raw []byte) { t.wasExecuted[0][t.computeFingerprint(raw)] = struct{}{} }
 
 // iterateEntries requires that the table does not change meanwhile.
 func (t *table) iterateEntries() iter.Seq[*Entry] {
@@ -118,7 +129,7 @@ func (t *table) addEntry(e *Entry, sender SenderState, charged *quota, now time.
 	e.setQuota(charged)
 	a.addEntry(e)
 	t.entryByHash[e.Hash()] = e
-	t.entryByFingerprint[maphash.Bytes(t.seed, e.Raw)] = e
+	t.entryByFingerprint[e.fingerprint] = e
 }
 
 // removeEntry completes the submission of e, if it has one, with outcome.
@@ -133,7 +144,7 @@ func (t *table) removeEntry(e *Entry, outcome error) {
 		delete(t.accountByAddress, a.address)
 	}
 	delete(t.entryByHash, e.Hash())
-	delete(t.entryByFingerprint, maphash.Bytes(t.seed, e.Raw))
+	delete(t.entryByFingerprint, e.fingerprint)
 	e.setQuota(nil)
 	if e.submission != nil {
 		e.submission.complete(outcome)

@@ -176,7 +176,7 @@ type testNode struct {
 	driver
 }
 
-func newTestNode(t *testing.T, edits ...func(*protocol.Genesis)) *testNode {
+func newTestNode(t testing.TB, edits ...func(*protocol.Genesis)) *testNode {
 	node := &testNode{Harness: executiontest.NewHarness(t, edits...), driver: driver{t: t}}
 	node.resetPath()
 	return node

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -30,15 +29,15 @@ type modelNode struct {
 	readCount int
 }
 
-// countingState counts the reads of a balance.
+// countingState counts the reads of a sender.
 type countingState struct {
 	mempooltest.State
 	count *int
 }
 
-func (s countingState) GetBalance(address common.Address) (*uint256.Int, error) {
+func (s countingState) GetSender(address common.Address) (mempool.SenderState, error) {
 	*s.count++
-	return s.State.GetBalance(address)
+	return s.State.GetSender(address)
 }
 
 func newModelNode(t testing.TB, self quorum.ValidatorIndex, edits ...func(*protocol.Genesis)) *modelNode {

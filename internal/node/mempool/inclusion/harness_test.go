@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -59,8 +58,10 @@ type harness struct {
 // delegatedState gives every sender EIP-7702 code.
 type delegatedState struct{ mempool.State }
 
-func (delegatedState) GetCode(common.Address) ([]byte, error) {
-	return types.AddressToDelegation(common.Address{1}), nil
+func (s delegatedState) GetSender(address common.Address) (mempool.SenderState, error) {
+	sender, err := s.State.GetSender(address)
+	sender.IsDelegated = true
+	return sender, err
 }
 
 func newHarness(t *testing.T) *harness {

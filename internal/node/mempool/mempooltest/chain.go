@@ -75,18 +75,15 @@ func (c *Chain) GetState(height protocol.Height) State {
 	return State{c.ledger, c.ledger.finalized[height]}
 }
 
-// GetNonce implements mempool.State.
+// GetNonce returns the next nonce of address.
 func (s State) GetNonce(address common.Address) (uint64, error) {
 	return s.ledger.getNonce(s.block, address), nil
 }
 
-// GetBalance implements mempool.State.
-func (s State) GetBalance(address common.Address) (*uint256.Int, error) {
-	if s.ledger.IsUnfunded[address] {
-		return new(uint256.Int), nil
+// GetSender implements mempool.State. No sender is delegated.
+func (s State) GetSender(address common.Address) (sender execution.SenderState, err error) {
+	if sender.Nonce = s.ledger.getNonce(s.block, address); !s.ledger.IsUnfunded[address] {
+		sender.Balance.Lsh(uint256.NewInt(1), balanceBits)
 	}
-	return new(uint256.Int).Lsh(uint256.NewInt(1), balanceBits), nil
+	return sender, nil
 }
-
-// GetCode implements mempool.State. No sender is delegated.
-func (State) GetCode(common.Address) ([]byte, error) { return nil, nil }

@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
@@ -54,6 +55,9 @@ func (f *forecast) addBlock(block *execution.Block) {
 		if sender := f.getSender(block.Senders[index]); sender != nil {
 			sender.Nonce = transaction.Nonce() + 1
 			sender.Cost += f.view.Capacity.ComputeCost(block.Works[index].Work)
+		}
+		if transaction.Type() != types.SetCodeTxType {
+			continue
 		}
 		if e := f.view.FindHash(block.Receipts[index].TxHash); e != nil {
 			f.addAuthorizations(e)
