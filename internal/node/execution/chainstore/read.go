@@ -166,7 +166,7 @@ func (s *Store) GetTransactionLocation(hash common.Hash, getCachedBlock func(pro
 			}
 			err = cmp.Or(err, readErr)
 		}
-		if err := cmp.Or(iterator.Close(), err); err != nil {
+		if err := cmp.Or(iterator.Close(), err); err != nil || !s.hasVersion1Index {
 			return false, err
 		}
 		return readRecord(database, encodeHashKey(prefixVersion1Transaction, hash), &location)

@@ -59,6 +59,8 @@ type Store struct {
 	gapTracker        *gaps.Tracker
 	cold              *coldstore.Store
 	getPayloadEntries func(protocol.Height) ([][]byte, error)
+	// hasVersion1Index is false if the store had no key with prefixVersion1Transaction when it was opened.
+	hasVersion1Index bool
 
 	// mutex is held exclusively only by Close, because Pebble panics on use after its own Close.
 	mutex    sync.RWMutex
@@ -91,10 +93,14 @@ func Open(config Config) (*Store, error) {
 		Database: database, Prefix: prefixBody, FS: cmp.Or(config.FS, vfs.Default), Directory: config.ColdDirectory,
 		GenesisHash: config.GenesisHash, Name: "receipts", Logger: config.Logger,
 	})
-	if err := cmp.Or(gapsErr, coldErr); err != nil {
+	hasVersion1Index, indexErr := findVersion1Index(database)
+	if err := cmp.Or(gapsErr, coldErr, indexErr); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &Store{chainConfig: config.ChainConfig, gapTracker: gapTracker, cold: cold, getPayloadEntries: config.GetPayloadEntries, database: database}, nil
+	return &Store{
+		chainConfig: config.ChainConfig, gapTracker: gapTracker, cold: cold, getPayloadEntries: config.GetPayloadEntries,
+		hasVersion1Index: hasVersion1Index, database: database,
+	}, nil
 }
 
 // AppendBlock stores the child of the last block.

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -27,6 +28,16 @@ type version1Receipt struct {
 	TransactionHash common.Hash
 	// Receipt is a types.ReceiptForStorage.
 	Receipt rlp.RawValue
+}
+
+// findVersion1Index reports whether any key has prefixVersion1Transaction. Without one, the search for an unknown hash takes one lookup instead of two.
+func findVersion1Index(database *pebble.DB) (isFound bool, err error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixVersion1Transaction}, UpperBound: []byte{prefixVersion1Transaction + 1}})
+	if err == nil {
+		isFound = iterator.First()
+		err = iterator.Close()
+	}
+	return isFound, kvstore.ClassifyError(err)
 }
 
 // findVersion1Body returns nil unless the block at height is stored in version 1.
