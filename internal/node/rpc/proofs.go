@@ -135,7 +135,16 @@ func (s *Server) waitForProof(ctx context.Context, location execution.Transactio
 	if err != nil {
 		return nil, err
 	}
-	return prover.ProveReceipt(blockProof, uint32(location.Index)), nil
+	return encodeProof(ctx, prover, blockProof, uint32(location.Index))
+}
+
+// proofBuffers holds the proofs of encodeProof until they are in base64.
+var proofBuffers = sync.Pool{New: func() any { return new([smallResultBytes]byte) }}
+
+func encodeProof(ctx context.Context, prover *receiptproof.Prover, block receiptproof.BlockProof, index uint32) (json.RawMessage, error) {
+	buffer := proofBuffers.Get().(*[smallResultBytes]byte)
+	defer proofBuffers.Put(buffer)
+	return encodeResult(ctx, func(context.Context) (any, error) { return prover.AppendProof(buffer[:0], block, index), nil })
 }
 
 func (s *Server) buildProver(height protocol.Height) (*receiptproof.Prover, error) {

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/segmentio/asm/base64"
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -88,8 +88,10 @@ func encodeValue(value any) (json.RawMessage, error) {
 		encoding := append(make([]byte, 0, len(`"0x"`)+hex.EncodedLen(len(value))), `"0x`...)
 		return append(hex.AppendEncode(encoding, value), '"'), nil
 	case []byte:
-		encoding := append(make([]byte, 0, len(`""`)+base64.StdEncoding.EncodedLen(len(value))), '"')
-		return append(base64.StdEncoding.AppendEncode(encoding, value), '"'), nil
+		encoding := make([]byte, len(`""`)+base64.StdEncoding.EncodedLen(len(value)))
+		base64.StdEncoding.Encode(encoding[1:len(encoding)-1], value)
+		encoding[0], encoding[len(encoding)-1] = '"', '"'
+		return encoding, nil
 	default:
 		return json.Marshal(value)
 	}

@@ -25,10 +25,11 @@ type Trie struct {
 	innerByPath map[nibbles][]byte
 }
 
-// ListProofNodes returns the encodings of the nodes on the path from the root to the element at index. It omits embedded nodes.
-func (t *Trie) ListProofNodes(index int) (nodes [][]byte) {
+// AppendProofNodes appends the encodings of the nodes on the path from the root to the element at index. It omits embedded nodes.
+func (t *Trie) AppendProofNodes(nodes [][]byte, index int) [][]byte {
+	rootIndex := len(nodes)
 	addNode := func(encoding []byte) {
-		if len(nodes) == 0 || !isEmbedded(encoding) {
+		if len(nodes) == rootIndex || !isEmbedded(encoding) {
 			nodes = append(nodes, encoding)
 		}
 	}

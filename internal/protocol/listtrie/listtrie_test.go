@@ -57,7 +57,7 @@ func TestGrowingListHasTheRootAndProofsOfGoEthereum(t *testing.T) {
 		var proof trienode.ProofList
 		require.NoError(t, reference.Prove(rlp.AppendUint64(nil, uint64(index)), &proof))
 		var actual trienode.ProofList
-		for _, node := range built.ListProofNodes(index) {
+		for _, node := range built.AppendProofNodes(nil, index) {
 			actual = append(actual, node)
 		}
 		require.Equal(t, proof, actual)

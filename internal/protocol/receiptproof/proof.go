@@ -55,11 +55,13 @@ type Proof struct {
 }
 
 // Encode returns the wire format of p.
-func (p *Proof) Encode() []byte {
+func (p *Proof) Encode() []byte { return p.appendEncoding(nil) }
+
+func (p *Proof) appendEncoding(buffer []byte) []byte {
 	writer := rlp.NewEncoderBuffer(nil)
 	defer writer.Flush()      //nolint:errcheck // without a destination, it only releases the buffer
 	_ = rlp.Encode(writer, p) // No field of Proof can fail.
-	return writer.AppendToBytes([]byte{formatVersion})
+	return writer.AppendToBytes(append(buffer, formatVersion))
 }
 
 // Decode parses encoding and checks its limits. The headers and nodes are slices of encoding.

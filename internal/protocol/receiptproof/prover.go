@@ -11,6 +11,9 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/listtrie"
 )
 
+// usualNodeCount covers the proofs of a block with thousands of transactions.
+const usualNodeCount = 16
+
 // Prover holds the hashed tries of one block, so that a proof costs no hashing.
 // It is immutable and safe for concurrent use.
 type Prover struct {
@@ -32,24 +35,23 @@ func NewProver(header *types.Header, transactions types.Transactions, receipts t
 
 // ProveReceipt returns the encoded proof for the transaction at index. block proves p's block.
 func (p *Prover) ProveReceipt(block BlockProof, index uint32) []byte {
-	receiptIndexes := []uint32{index}
-	if index > 0 {
-		receiptIndexes = append(receiptIndexes, index-1)
-	}
-	nodes := append(collectNodes(p.Transactions, index), collectNodes(p.Receipts, receiptIndexes...)...)
-	proof := Proof{BlockProof: block, Index: index, Nodes: nodes}
-	return proof.Encode()
+	return p.AppendProof(nil, block, index)
 }
 
-// collectNodes returns each node on the paths to indexes once.
-func collectNodes(trie *listtrie.Trie, indexes ...uint32) [][]byte {
-	var nodes [][]byte
-	for _, index := range indexes {
-		for _, node := range trie.ListProofNodes(int(index)) {
-			if !slices.ContainsFunc(nodes, func(other []byte) bool { return bytes.Equal(node, other) }) {
+// AppendProof appends the result of ProveReceipt to buffer.
+func (p *Prover) AppendProof(buffer []byte, block BlockProof, index uint32) []byte {
+	nodes := p.Transactions.AppendProofNodes(make([][]byte, 0, usualNodeCount), int(index))
+	receiptStart := len(nodes)
+	nodes = p.Receipts.AppendProofNodes(nodes, int(index))
+	if index > 0 {
+		// The path to the preceding receipt shares its first nodes.
+		receiptNodes := nodes[receiptStart:]
+		for _, node := range p.Receipts.AppendProofNodes(make([][]byte, 0, maxNodes/3), int(index-1)) {
+			if !slices.ContainsFunc(receiptNodes, func(other []byte) bool { return bytes.Equal(node, other) }) {
 				nodes = append(nodes, node)
 			}
 		}
 	}
-	return nodes
+	proof := Proof{BlockProof: block, Index: index, Nodes: nodes}
+	return proof.appendEncoding(buffer)
 }

@@ -28,7 +28,7 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 		built := listtrie.BuildTrie(list)
 		var nodes nodeSet
 		for index := range list {
-			for _, encoding := range built.ListProofNodes(index) {
+			for _, encoding := range built.AppendProofNodes(nil, index) {
 				if !slices.ContainsFunc(nodes, func(node hashedNode) bool { return bytes.Equal(node.encoding, encoding) }) {
 					nodes = append(nodes, hashedNode{crypto.Keccak256Hash(encoding), encoding})
 				}
@@ -46,7 +46,7 @@ func TestFindValueReturnsExactlyTheElementsOfAList(t *testing.T) {
 }
 
 func FuzzFindValue(f *testing.F) {
-	f.Add(listtrie.BuildTrie(byteList{{1}, {2}, {3}}).ListProofNodes(0)[0], uint32(2))
+	f.Add(listtrie.BuildTrie(byteList{{1}, {2}, {3}}).AppendProofNodes(nil, 0)[0], uint32(2))
 	f.Fuzz(func(t *testing.T, encoding []byte, index uint32) {
 		root := hashedNode{crypto.Keccak256Hash(encoding), encoding}
 		value, _ := nodeSet{root}.findValue(root.hash, index)
