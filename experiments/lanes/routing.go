@@ -78,9 +78,11 @@ func (p *path) prepareSenders() error {
 	}
 	for _, load := range loads {
 		slices.SortStableFunc(load.chain, func(a, b *submission) int { return cmp.Compare(a.nonce, b.nonce) })
-		if load.firstGap, err = headState.GetNonce(load.chain[0].Sender); err != nil {
+		sender, err := headState.GetSender(load.chain[0].Sender)
+		if err != nil {
 			return err
 		}
+		load.firstGap = sender.Nonce
 		for load.nonceCounts[load.firstGap] > 0 {
 			load.firstGap++
 		}
