@@ -3,6 +3,8 @@ package jsonrpc
 import (
 	"bytes"
 	"encoding/json"
+
+	"github.com/segmentio/asm/ascii"
 )
 
 // envelope has the members of one call.
@@ -16,7 +18,7 @@ type envelope struct {
 // maxPlainParameters is above the parameter count of every method.
 const maxPlainParameters = 8
 
-// decodeEnvelope is json.Unmarshal. The result does not refer to text.
+// decodeEnvelope is json.Unmarshal. Only the parameters of the result may refer to text.
 func decodeEnvelope(text []byte) (envelope, error) {
 	if plain, isPlain := scanPlainEnvelope(text); isPlain {
 		return plain, nil
@@ -65,7 +67,7 @@ func cutPlainArray(text []byte) (values []json.RawMessage, rest []byte) {
 		if value, text = cutPlainValue(text[1:]); value == nil {
 			return nil, nil
 		}
-		values = append(values, bytes.Clone(value))
+		values = append(values, value)
 	}
 	if rest, isClosed := bytes.CutPrefix(text, []byte("]")); isClosed {
 		return values, rest
@@ -78,12 +80,7 @@ func cutPlainValue(text []byte) (value, rest []byte) {
 	length := 0
 	if bytes.HasPrefix(text, []byte(`"`)) {
 		length = bytes.IndexByte(text[1:], '"') + 2
-		for _, character := range text[:length] {
-			if character < ' ' || character > '~' || character == '\\' {
-				return nil, nil
-			}
-		}
-		if length == 1 {
+		if length == 1 || !ascii.ValidPrint(text[:length]) || bytes.IndexByte(text[:length], '\\') >= 0 {
 			return nil, nil
 		}
 		return text[:length], text[length:]

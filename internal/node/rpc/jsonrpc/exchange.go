@@ -57,8 +57,9 @@ func (m *message) admitMessage(reader io.Reader) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	valueCount, copyCount, elementCount := countValues(text)+countContainers(text), decodingCopyCount, 0
-	if countValues(text) > maxRequestValues { // decodeText does not parse it.
+	leafCount := countValues(text)
+	valueCount, copyCount, elementCount := leafCount+countContainers(text), decodingCopyCount, 0
+	if leafCount > maxRequestValues { // decodeText does not parse it.
 		valueCount, copyCount = 0, 1
 	} else if isBatch(text) {
 		elementCount = min(valueCount, MaxBatchLength)

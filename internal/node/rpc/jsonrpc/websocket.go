@@ -124,7 +124,7 @@ func (w *webSocket) receiveMessage() bool {
 	}
 	if !m.isRefused {
 		go func() {
-			growStack(0)
+			growStack(-1)
 			w.answerMessage(m, &text, nil)
 		}()
 		return true
@@ -140,10 +140,14 @@ func (w *webSocket) receiveMessage() bool {
 }
 
 // growStack makes the runtime allocate the stack that a submission needs while there is only one frame to copy.
-// Growing it twice within the decoders takes about 20 µs. The parameter keeps the compiler from removing the array.
+// Growing it twice within the decoders takes about 20 µs. The parameter keeps the compiler from removing the array,
+// and a negative one avoids the time for clearing it.
 //
 //go:noinline
 func growStack(index int) byte {
+	if index < 0 {
+		return 0
+	}
 	var frame [10 << 10]byte
 	return frame[index]
 }
