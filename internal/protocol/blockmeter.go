@@ -14,9 +14,6 @@ const (
 	skipAllowanceDivisor = 4
 	// countMarginDivisor gives the share of limits.transaction_count that a full block may leave unused.
 	countMarginDivisor = 16
-	// saturationPercent is the share of the rates from which a saturated block is full. A leader must validate faster than that
-	// to keep its term in an overload, and a false claim raises the base fee from about half of that load on.
-	saturationPercent = 40
 )
 
 // List identifies one of the two lists of transactions in a payload.
@@ -47,8 +44,10 @@ type Balance struct {
 	Remaining Work
 	// Window has the blocks with paid work above the acknowledged height, in ascending order.
 	Window []WindowEntry
-	// TipLead is the cost of the tip list's entries less that of the turn list's, since the last block that was not full.
+	// TipLead is the cost of the tip list's entries less that of the turn list's, since the last block that was neither full nor saturated.
 	TipLead time.Duration
+	// Surplus is the cost by which the recent blocks exceed sustainedLoadPercent of their durations. It is zero without Rules.TracksSurplus.
+	Surplus time.Duration
 }
 
 // Entry describes a payload entry to a BlockMeter, by its measured or its estimated values.
@@ -98,7 +97,7 @@ func (c *Capacity) BeginBlock(parent Balance, timestamp Timestamp, acknowledgedH
 		m.charged = c.Rules.NewWorkTally()
 	}
 	m.initial = Balance{
-		Height: parent.Height + 1, Timestamp: timestamp, TipLead: parent.TipLead,
+		Height: parent.Height + 1, Timestamp: timestamp, TipLead: parent.TipLead, Surplus: parent.Surplus,
 		Remaining: parent.Remaining.Add(c.WorkPerMillisecond.Scale(m.elapsedMilliseconds)).limitTo(c.MaxBudget),
 	}
 	m.unacknowledgedCount = m.initial.Height - min(acknowledgedHeight, parent.Height)
@@ -185,33 +184,33 @@ func (m *BlockMeter) AddSkipped(entry Entry) Work {
 	return entry.Work.Work
 }
 
-// IsFull reports whether the block is full if it ends here: less than half of Capacity.MaxBudget is left of the budget
-// or of the window, or paid entries have reached the limit on gas, bytes or count, or a saturated leader uses saturationPercent of the rates.
-func (m *BlockMeter) IsFull() bool {
+// IsFull reports whether the block is full if it ends here: it lacks room, or its leader claims to be saturated and the load confirms that.
+func (m *BlockMeter) IsFull() bool { return m.lacksRoom() || m.isSaturated && m.confirmsSaturation() }
+
+// lacksRoom reports whether less than half of Capacity.MaxBudget is left of the budget or of the window, or paid entries have
+// reached the limit on gas, bytes or count.
+func (m *BlockMeter) lacksRoom() bool {
 	limits := m.capacity.Limits
-	return m.capacity.isDepleted(m.GetRoom()) || m.isSaturated && m.reachesSaturatedRate() ||
+	return m.capacity.isDepleted(m.GetRoom()) ||
 		isLimitReached(m.gasUsed, limits.Gas, params.MaxTxGas) ||
 		isLimitReached(m.byteCount, limits.TransactionBytes, maxTransactionBytes) ||
 		isLimitReached(m.paidCount, limits.TransactionCount, 1+limits.TransactionCount/countMarginDivisor)
 }
 
-// reachesSaturatedRate also accepts the mean of the unacknowledged blocks, because validation yields transactions in batches.
-func (m *BlockMeter) reachesSaturatedRate() bool {
-	c := m.capacity
-	meanCost := c.ComputeCost(c.ComputeWork(c.Window).Subtract(m.GetWindowRoom())) / time.Duration(m.unacknowledgedCount)
-	return max(c.ComputeCost(m.paid.Sum), meanCost) >= convertMilliseconds(m.elapsedMilliseconds)*saturationPercent/100
-}
-
 // BuildReport returns what the header records if the block ends here, apart from WorkReport.ParallelClasses.
 func (m *BlockMeter) BuildReport() WorkReport {
-	return WorkReport{Paid: m.paid.Sum, Remaining: m.getBudget(), ElapsedMilliseconds: m.elapsedMilliseconds, IsFull: m.capacity.Rules.HasWindow && m.IsFull()}
+	rules := m.capacity.Rules
+	return WorkReport{
+		Paid: m.paid.Sum, Remaining: m.getBudget(), ElapsedMilliseconds: m.elapsedMilliseconds,
+		IsFull: rules.HasWindow && m.IsFull(), IsSaturated: rules.TracksSurplus && m.isSaturated && !m.lacksRoom(),
+	}
 }
 
 // BuildBalance returns what the child starts from if the block ends here.
 func (m *BlockMeter) BuildBalance() Balance {
 	balance := m.initial
-	balance.Remaining = m.getBudget()
-	if !m.capacity.Rules.HasWindow || !m.IsFull() {
+	balance.Remaining, balance.Surplus = m.getBudget(), m.computeSurplus()
+	if report := m.BuildReport(); !report.IsFull && !report.IsSaturated {
 		balance.TipLead = 0
 	}
 	if m.paidCount > 0 {

@@ -98,25 +98,6 @@ func TestLoadBelowTheRatesFillsNoBlock(t *testing.T) {
 	require.True(t, c.addBlock(100, 4, c.addLoad(101*millisecond)).IsFull, "a leader need not overfill")
 }
 
-func TestSaturatedBlockIsFullFromTwoFifthsOfTheRates(t *testing.T) {
-	c := newMeteredChain()
-	addBlock := func(isSaturated bool, load time.Duration) (isFull bool) {
-		header := protocol.PayloadHeader{Timestamp: c.balance.Timestamp + 100, AcknowledgedHeight: max(c.balance.Height, 2) - 2}
-		meter := c.BeginPayload(c.balance, &protocol.Payload{PayloadHeader: header, IsSaturated: isSaturated})
-		c.addLoad(load)(meter)
-		c.balance = meter.BuildBalance()
-		return meter.BuildReport().IsFull
-	}
-	addBlock(false, 0)
-	for range 10 {
-		require.False(t, addBlock(true, 39*millisecond))
-	}
-	require.True(t, addBlock(true, 40*millisecond))
-	require.False(t, addBlock(false, 70*millisecond), "without the claim")
-	require.True(t, addBlock(true, 10*millisecond), "the mean of three unacknowledged blocks")
-	require.False(t, addBlock(true, 39*millisecond))
-}
-
 func TestPaidEntriesAtALimitFillABlock(t *testing.T) {
 	for name, test := range map[string]struct {
 		entry         protocol.Entry

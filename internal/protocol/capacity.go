@@ -127,8 +127,12 @@ func NewCapacity(rules *Rules, limits BlockLimits, configuredInterval time.Durat
 		}
 		c.MaxBudget = c.ComputeWork(maxDurationIntervals * c.BlockInterval).limitTo(Work{maxBudgetComponent, maxBudgetComponent, maxBudgetComponent})
 	}
-	c.Window = cmp.Or(convertMilliseconds(limits.WindowMilliseconds), max(defaultWindowIntervals*c.BlockInterval, minDefaultWindow))
+	c.Window = cmp.Or(convertMilliseconds(limits.WindowMilliseconds), computeDefaultWindow(c.BlockInterval))
 	return c
+}
+
+func computeDefaultWindow(blockInterval time.Duration) time.Duration {
+	return max(defaultWindowIntervals*blockInterval, minDefaultWindow)
 }
 
 // GetCapacity is NewCapacity for the payloads that are proposed in the epoch of n.

@@ -121,18 +121,30 @@ type WorkReport struct {
 	ElapsedMilliseconds int64
 	// IsFull is false without Rules.HasWindow. Capacity.IsFull covers all versions.
 	IsFull bool
+	// IsSaturated means that the block has room, and that its payload has Payload.IsSaturated. It is false without Rules.TracksSurplus.
+	IsSaturated bool
 	// ParallelClasses has a bit for each call class whose short transactions run ahead in the child.
 	ParallelClasses uint32
 }
 
-// The position of WorkReport.IsFull in the encoding.
-const fullFlagOffset, fullFlagMask = 24, 0x80
+// A flag of a WorkReport is the highest bit of a field that is never negative.
+const flagMask = 0x80
+
+type reportFlag struct {
+	offset int
+	isSet  *bool
+}
+
+func (r *WorkReport) listFlags() [2]reportFlag {
+	return [2]reportFlag{{offset: 8, isSet: &r.IsSaturated}, {offset: 24, isSet: &r.IsFull}}
+}
 
 func (r *WorkReport) listFields() []*int64 {
 	return []*int64{&r.Paid.Total, &r.Paid.Serial, &r.Paid.Bytes, &r.Remaining.Total, &r.Remaining.Serial, &r.Remaining.Bytes, &r.ElapsedMilliseconds}
 }
 
-// Encode returns the header's requestsHash. Each field has 4 bytes, big-endian, and IsFull is the highest bit of the elapsed time:
+// Encode returns the header's requestsHash. Each field has 4 bytes, big-endian. IsSaturated is the highest bit of the paid bytes,
+// and IsFull that of the elapsed time:
 //
 //	| paid total, serial, bytes | remaining total, serial, bytes | elapsed milliseconds | parallel classes |
 func (r WorkReport) Encode() (word common.Hash) {
@@ -140,16 +152,20 @@ func (r WorkReport) Encode() (word common.Hash) {
 		binary.BigEndian.PutUint32(word[4*index:], uint32(*field))
 	}
 	binary.BigEndian.PutUint32(word[len(word)-4:], r.ParallelClasses)
-	if r.IsFull {
-		word[fullFlagOffset] |= fullFlagMask
+	for _, flag := range r.listFlags() {
+		if *flag.isSet {
+			word[flag.offset] |= flagMask
+		}
 	}
 	return word
 }
 
 // DecodeWorkReport is the inverse of WorkReport.Encode.
 func DecodeWorkReport(word common.Hash) (report WorkReport) {
-	report.IsFull = word[fullFlagOffset]&fullFlagMask != 0
-	word[fullFlagOffset] &^= fullFlagMask
+	for _, flag := range report.listFlags() {
+		*flag.isSet = word[flag.offset]&flagMask != 0
+		word[flag.offset] &^= flagMask
+	}
 	for index, field := range report.listFields() {
 		*field = int64(int32(binary.BigEndian.Uint32(word[4*index:])))
 	}

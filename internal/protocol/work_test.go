@@ -94,7 +94,7 @@ func TestSerialWorkIsTheDurationOfTheSchedule(t *testing.T) {
 
 func TestWorkReportEncodingKeepsAnOverdraft(t *testing.T) {
 	limit := getRules(t, 2).MaxBudget
-	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, IsFull: true, ParallelClasses: 1<<31 + 1}
+	report := protocol.WorkReport{Paid: limit.Scale(2), Remaining: limit.Scale(-1), ElapsedMilliseconds: 1<<31 - 1, IsFull: true, IsSaturated: true, ParallelClasses: 1<<31 + 1}
 	require.Equal(t, report, protocol.DecodeWorkReport(report.Encode()))
 }
 

@@ -114,7 +114,7 @@ func (b *blockBudget) closeBlock(block *Block, transition *state.Transition) err
 		return nil
 	}
 	balance := b.meter.BuildBalance()
-	block.Window, block.TipLead = balance.Window, balance.TipLead
+	block.Window, block.TipLead, block.Surplus = balance.Window, balance.TipLead, balance.Surplus
 	if !b.rules.HasWindow {
 		return nil
 	}

@@ -42,14 +42,27 @@ func newListPayload(h *executiontest.Harness, acknowledgedHeight protocol.Height
 	return payload.Seal()
 }
 
-func TestHeaderRecordsThatASaturatedBlockIsFull(t *testing.T) {
-	for _, isSaturated := range []bool{false, true} {
-		h := newSlowHarness(t)
-		h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), nil).Seal())
-		child := h.GetHeadPayload().NewChild(h.GetHeadPayload().Timestamp + 25)
-		child.Transactions, child.IsSaturated = signTransfers(t, h, 0, 6, 7), isSaturated
-		require.Equal(t, isSaturated, h.ExecutePayload(child.Seal()).GetUsage().IsFull)
+func TestHeaderRecordsThatSustainedSaturationFillsABlockAlsoAfterARestart(t *testing.T) {
+	h, restarted := newSlowHarness(t), newSlowHarness(t)
+	executeBlock := func(isSaturated bool, transferCount int) protocol.BlockUsage {
+		parent := h.GetHeadPayload()
+		child := parent.NewChild(parent.Timestamp + 50)
+		child.Transactions, child.IsSaturated, child.AcknowledgedHeight = signTransfers(t, h, 0, transferCount, 7), isSaturated, parent.Height
+		block := h.ExecutePayload(child.Seal())
+		if block.Height()%8 == 0 {
+			restarted.Reopen()
+		}
+		require.Equal(t, block.Hash(), restarted.ExecutePayload(child.Seal()).Hash())
+		return block.GetUsage()
 	}
+	first := executeBlock(true, 0)
+	require.True(t, first.IsSaturated)
+	require.False(t, first.IsFull)
+	for range 15 {
+		executeBlock(false, 17)
+	}
+	require.True(t, executeBlock(true, 0).IsFull)
+	require.False(t, executeBlock(false, 0).IsFull)
 }
 
 func TestWindowAndTipLeadOutlastARestart(t *testing.T) {

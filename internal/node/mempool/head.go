@@ -105,7 +105,7 @@ func (p *Pool) listBlocks(previous *chainHead, latest *execution.Block) ([]*exec
 // recordUsage updates the estimates and the congestion.
 func (p *Pool) recordUsage(block *execution.Block) {
 	usage, baseFee := block.GetUsage(), ClampFee(block.BaseFee())
-	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.capacity.IsFull(usage)}
+	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.saturation.AddBlock(p.capacity, block)}
 	p.estimator.decayUsages(recent.duration)
 	payload := p.payloads.findPayload(block.PayloadHash())
 	for index, work := range block.Works {

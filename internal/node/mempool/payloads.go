@@ -84,6 +84,7 @@ func (p *Pool) DiscardProposals() {
 		p.congestion.drain.recoveryTime = maxRecoveryTime
 		p.followsOutage.Store(true)
 	}
+	p.saturation.StartTerm(p.payloads.getKnownHeight())
 	p.resetOrderedHeights()
 }
 

@@ -132,6 +132,7 @@ type Pool struct {
 	payloads    payloadTracker
 	estimator   *estimator
 	congestion  congestion
+	saturation  SaturationMeter
 	restriction restriction
 	// unforwarded has the submissions since the last call of TakeAdmitted.
 	unforwarded []*Entry

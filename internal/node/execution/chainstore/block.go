@@ -27,9 +27,9 @@ type Block struct {
 	EntryIndexes []int
 	// Charges has one entry for each of EntryIndexes. It is not stored.
 	Charges []protocol.Charge
-	// Window and TipLead are those of GetBalance. They are not stored here: with protocol.Rules.HasWindow, the state has them.
-	Window  []protocol.WindowEntry
-	TipLead time.Duration
+	// Window, TipLead and Surplus are those of GetBalance. They are not stored here: with protocol.Rules.HasWindow, the state has them.
+	Window           []protocol.WindowEntry
+	TipLead, Surplus time.Duration
 	// ExecutionTime is how long this node took to derive the block. It is not stored.
 	ExecutionTime time.Duration
 	// BatchVerifiedCount is the number of signatures for which hints saved this node a recovery. It is not stored.

@@ -30,9 +30,9 @@ func buildUsage(payload *protocol.PayloadHeader, report protocol.WorkReport, gas
 	return protocol.BlockUsage{WorkReport: report, GasUsed: gasUsed, GasLimit: gasLimit, UnacknowledgedCount: payload.Height - payload.AcknowledgedHeight}
 }
 
-// GetBalance returns what a child of b starts from. Its Window and TipLead are zero if b was read from disk.
+// GetBalance returns what a child of b starts from. Its Window, TipLead and Surplus are zero if b was read from disk.
 func (b *Block) GetBalance() protocol.Balance {
-	return protocol.Balance{Height: b.Height(), Timestamp: b.Payload.Timestamp, Remaining: b.GetWorkReport().Remaining, Window: b.Window, TipLead: b.TipLead}
+	return protocol.Balance{Height: b.Height(), Timestamp: b.Payload.Timestamp, Remaining: b.GetWorkReport().Remaining, Window: b.Window, TipLead: b.TipLead, Surplus: b.Surplus}
 }
 
 func decodeWorkReport(payload *protocol.PayloadHeader, requestsHash *common.Hash) protocol.WorkReport {

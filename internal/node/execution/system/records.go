@@ -34,6 +34,7 @@ const (
 	keyStall
 	keyTipLead
 	keyWindowEntry
+	keySurplus
 )
 
 // reorgWordCount is the length of a Reorg in the ABI, which is also its layout in storage.

@@ -10,11 +10,12 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// LoadWindow sets the fields of balance that a header lacks, Window and TipLead. A window entry is one word, and a zero word ends the list:
+// LoadWindow sets the fields of balance that a header lacks: Window, TipLead and Surplus. A window entry is one word, and a zero word ends the list:
 //
 //	| height, 8 big-endian | paid total, 8 | paid serial, 8 | paid bytes, 8 |
 func (r Records) LoadWindow(balance *protocol.Balance) {
 	balance.TipLead, balance.Window = time.Duration(abiword.ToUint64(r.Load(common.Hash{keyTipLead}))), nil
+	balance.Surplus = time.Duration(abiword.ToUint64(r.Load(common.Hash{keySurplus})))
 	for index := range uint64(protocol.MaxWindowEntries) {
 		word := r.Load(deriveRecordKey(keyWindowEntry, index, 0))
 		if word == (common.Hash{}) {
@@ -31,6 +32,9 @@ func (r Records) LoadWindow(balance *protocol.Balance) {
 func (r Records) StoreWindow(previous, balance protocol.Balance) {
 	if balance.TipLead != previous.TipLead {
 		r.Store(common.Hash{keyTipLead}, abiword.FromUint(uint64(balance.TipLead)))
+	}
+	if balance.Surplus != previous.Surplus {
+		r.Store(common.Hash{keySurplus}, abiword.FromUint(uint64(balance.Surplus)))
 	}
 	for index := range max(len(previous.Window), len(balance.Window)) {
 		var word common.Hash

@@ -19,6 +19,9 @@ const (
 	// excusePercent weights the work that pays at least the tip, so that 40% of it excuses a leader. An honest one gives it 50%.
 	// Without that margin the order counter of a sender just below the tip list would be a random walk.
 	excusePercent = 150
+	// saturatedOrderDivisor slows the order counter in a saturated block. Such a leader takes longer than relayTimeout to validate a
+	// relay, and meanwhile proposes whatever it has validated. The share of work that excuses it is the same.
+	saturatedOrderDivisor = 4
 )
 
 // counters measure how long a leader has omitted one transaction. Neither falls below zero.
@@ -37,7 +40,11 @@ func (c *counters) addBlock(block *blockFacts, transaction *execution.Transactio
 	}
 	c.idle = max(c.idle-block.duration/fullBlockDivisor, 0)
 	lowerWork, totalWork := block.sumWorkBelow(tip)
-	c.order = max(c.order+lowerWork-(totalWork-lowerWork)*excusePercent/100, 0)
+	excess := lowerWork - (totalWork-lowerWork)*excusePercent/100
+	if block.isSaturated {
+		excess /= saturatedOrderDivisor
+	}
+	c.order = max(c.order+excess, 0)
 }
 
 // tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.
@@ -46,9 +53,10 @@ type tipLevel struct {
 	cumulativeWork time.Duration
 }
 
-// blockFacts is what the duty rule reads from an executed block. It is equal on all validators, apart from observedAt.
+// blockFacts is what the duty rule reads from an executed block.
 type blockFacts struct {
-	isFull              bool
+	// isFull is the result of mempool.SaturationMeter.AddBlock. isSaturated means that the block is full only by its leader's claim.
+	isFull, isSaturated bool
 	duration            time.Duration
 	acknowledgedHeight  protocol.Height
 	observedAt          time.Time
@@ -60,10 +68,10 @@ type blockFacts struct {
 	levels []tipLevel
 }
 
-func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, now time.Time) *blockFacts {
+func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, isFull bool, now time.Time) *blockFacts {
 	usage := block.GetUsage()
 	facts := &blockFacts{
-		isFull: capacity.IsFull(usage), duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
+		isFull: isFull, isSaturated: isFull && usage.IsSaturated, duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
 		acknowledgedHeight: capacity.GetAcknowledgedHeight(&block.Payload), observedAt: now,
 		cost: capacity.ComputeCost(usage.Paid), executionTime: block.ExecutionTime,
 	}

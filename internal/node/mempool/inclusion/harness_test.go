@@ -48,7 +48,7 @@ type harness struct {
 	// acknowledgementLag is the distance from a block to its acknowledged height.
 	acknowledgementLag           protocol.Height
 	waiting                      []mempool.Waiting
-	isRestricted                 bool
+	isRestricted, isSaturated    bool
 	estimatedCost, executionTime time.Duration
 	sent                         []sentMessage
 	senderCount                  uint64
@@ -113,7 +113,7 @@ func (h *harness) runTick() {
 func (h *harness) executeBlock(transactions ...[]byte) {
 	h.now = h.now.Add(blockInterval)
 	payload := h.last.NewChild(h.last.Timestamp + protocol.Timestamp(blockInterval.Milliseconds()))
-	payload.RulesVersion, payload.Transactions = protocol.CurrentRulesVersion, transactions
+	payload.RulesVersion, payload.Transactions, payload.IsSaturated = protocol.CurrentRulesVersion, transactions, h.isSaturated
 	payload.AcknowledgedHeight = max(payload.AcknowledgedHeight, payload.Height-min(payload.Height, h.acknowledgementLag))
 	h.last = payload.Seal()
 	h.ObservePayload(h.last)

@@ -71,9 +71,15 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 	if items := m.selectLateItems(now); len(items) > 0 {
 		m.late.sentAt = now
 		m.lateCount.Add(uint64(len(items)))
-		count := witnessCount - int(m.pool.GetLoad()*witnessCount)
-		m.environment.SendTransactions(mempool.KindLate, items, m.drawWitnesses(now, max(count, minWitnessCount))...)
+		m.environment.SendTransactions(mempool.KindLate, items, m.drawWitnesses(now, m.countWitnesses())...)
 	}
+}
+
+func (m *Monitor) countWitnesses() int {
+	if m.isLeaderSaturated() {
+		return minWitnessCount
+	}
+	return max(witnessCount-int(m.pool.GetLoad()*witnessCount), minWitnessCount)
 }
 
 // listWaiting returns the start of Pool.ListWaiting: as much as a witness has room for, and about this node's share of two

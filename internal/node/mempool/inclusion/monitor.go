@@ -65,6 +65,7 @@ type Monitor struct {
 	// head is the last block that the waits include. recentBlocks ends with it.
 	head         *execution.Block
 	recentBlocks []*blockFacts
+	saturation   mempool.SaturationMeter
 	witnessed    witnessedSet
 	late         lateSender
 	// origins and reports are indexed by validator.
@@ -186,6 +187,7 @@ func (m *Monitor) followLeader(now time.Time) {
 	}
 	m.leaders, m.leaderChangedAt, m.nextUpdateAt = slices.Clone(leaders), now, now
 	m.witnessed.inheritedHeight = m.getKnownHeight()
+	m.saturation.StartTerm(m.witnessed.inheritedHeight)
 	clear(m.reports)
 	for _, sender := range m.witnessed.senders {
 		sender.restartWaits(0)
@@ -204,7 +206,7 @@ func (m *Monitor) followChain(now time.Time) error {
 				return fmt.Errorf("read block %d: %w", height, err)
 			}
 		}
-		facts := newBlockFacts(block, m.capacity, now)
+		facts := newBlockFacts(block, m.capacity, m.saturation.AddBlock(m.capacity, block), now)
 		m.witnessed.addBlock(block, facts, m.pool.IsRestricted(m.head.Height()), now)
 		m.head, m.recentBlocks = block, append(m.recentBlocks[max(len(m.recentBlocks)-maxRecentBlocks+1, 0):], facts)
 	}
@@ -216,6 +218,12 @@ func (m *Monitor) followChain(now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// isLeaderSaturated reports whether a block of the last window is full only by its leader's claim.
+func (m *Monitor) isLeaderSaturated() bool {
+	latest := m.recentBlocks[max(len(m.recentBlocks)-int(m.capacity.CountWindowBlocks()), 0):]
+	return slices.ContainsFunc(latest, func(block *blockFacts) bool { return block.isSaturated })
 }
 
 // getKnownHeight returns the highest height that this validator knows to be proposed.

@@ -99,17 +99,22 @@ func (m *Monitor) listDueRelays(now time.Time) (queues [][]*witnessedTransaction
 // A wait starts with its relay, so the leader must receive and validate the batches of all witnesses within relayTimeout,
 // however large the backlog is. Together they may relay the work of minWitnessCount+1 copies of a full load. A witness saves
 // its share of witnessTimeout for the nonces of a busy sender, but not for a new leader, to which all witnesses relay at once.
+// A saturated leader validates less than one full load, so it gets no more than that.
 func (m *Monitor) selectRelayBatch(queues [][]*witnessedTransaction, now time.Time) (batch []*witnessedTransaction, hasMore bool) {
 	m.relayShareUsedUntil = slices.MaxFunc([]time.Time{
 		m.relayShareUsedUntil, now.Add(-batchInterval - witnessTimeout), m.leaderChangedAt.Add(-batchInterval),
 	}, time.Time.Compare)
+	copyCount := time.Duration(minWitnessCount + 1)
+	if m.isLeaderSaturated() {
+		copyCount = 1
+	}
 	m.environment.Random.Shuffle(len(queues), reflect.Swapper(queues))
 	for m.relayShareUsedUntil.Before(now) && len(queues) > 0 {
 		next := queues[0]
 		if batch, queues = append(batch, next[0]), queues[1:]; len(next) > 1 {
 			queues = append(queues, next[1:])
 		}
-		accrualTime := m.pool.EstimateForwardingCost(next[0].Transaction) * time.Duration(min(len(m.origins), maxRelayShares)) / (minWitnessCount + 1)
+		accrualTime := m.pool.EstimateForwardingCost(next[0].Transaction) * time.Duration(min(len(m.origins), maxRelayShares)) / copyCount
 		// Costly transactions take no longer to validate, and must not end a batch after few entry nodes.
 		m.relayShareUsedUntil = m.relayShareUsedUntil.Add(min(accrualTime, batchInterval/witnessCount))
 	}

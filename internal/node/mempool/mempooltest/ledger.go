@@ -167,7 +167,7 @@ func (l *Ledger) applyPayload(parent *derivedBlock, payload *protocol.SealedPayl
 		builder.executeLists()
 	}
 	balance := meter.BuildBalance()
-	block.Window, block.TipLead = balance.Window, balance.TipLead
+	block.Window, block.TipLead, block.Surplus = balance.Window, balance.TipLead, balance.Surplus
 	l.sealBlock(block, payload, meter.BuildReport(), builder.included)
 	return block
 }

@@ -1,0 +1,112 @@
+package inclusion
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
+	"github.com/pinchain/pinchain/internal/node/mempool"
+	"github.com/pinchain/pinchain/internal/protocol"
+)
+
+// addLoadedBlocks adds a block for each of loadPercents, which are shares of the rates.
+func (h *harness) addLoadedBlocks(isSaturated bool, loadPercents ...time.Duration) {
+	h.isSaturated = isSaturated
+	for _, percent := range loadPercents {
+		work := protocol.Work{Total: h.capacity.ComputeWork(blockInterval * percent / 100).Total}
+		h.addBlock(h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Tip: ordinaryTip, Work: work}))
+	}
+}
+
+// countExcusedBlocks returns the number of blocks until the wait exceeds the deadline, or at most limit.
+func (h *harness) countExcusedBlocks(limit int, addBlocks func()) (blockCount int) {
+	for start := h.last.Height; blockCount < limit && h.GetWait() <= leadership.InclusionDeadline; blockCount = int(h.last.Height - start) {
+		addBlocks()
+	}
+	return min(blockCount, limit)
+}
+
+func TestSaturatedLeaderWithUnevenBlocksGetsNoWaitAndNoFurtherRelays(t *testing.T) {
+	h := newHarness(t)
+	h.addLoadedBlocks(true, 0)
+	h.declareLate(spec{})
+	h.submitTransaction()
+	h.addLoadedBlocks(true, 0, 0, 0)
+	h.declareLate(spec{Sender: 2})
+	for range 2 {
+		h.addLoadedBlocks(true, 0, 95, 10, 0, 100)
+		require.Zero(t, h.GetWait())
+	}
+	require.Empty(t, h.listSent(mempool.KindLate))
+	require.Len(t, h.listSent(mempool.KindRelayed), 1)
+}
+
+func TestSaturatedLeaderHasLongerToValidateAHighTip(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{Tip: 2 * ordinaryTip})
+	require.Equal(t, relayLeadBlocks+28, h.countExcusedBlocks(100, func() { h.addLoadedBlocks(true, 50) }))
+}
+
+func TestSaturatedLeaderGetsFewerRelays(t *testing.T) {
+	countItems := func(isSaturated bool) (drawnCount, relayedCount int) {
+		h := newHarness(t)
+		h.estimatedCost = time.Millisecond
+		h.addLoadedBlocks(isSaturated, 50, 50)
+		var backlog []spec
+		for range 300 {
+			backlog = append(backlog, spec{Sender: h.allocateSender()})
+		}
+		h.declareLate(backlog...)
+		return h.countWitnesses(), len(h.sent[0].items)
+	}
+	witnesses, relays := countItems(false)
+	saturatedWitnesses, saturatedRelays := countItems(true)
+	require.Equal(t, []int{witnessCount, minWitnessCount}, []int{witnesses, saturatedWitnesses})
+	require.InDelta(t, relays/4, saturatedRelays, 1)
+}
+
+func TestFalseClaimOfSaturationExcusesAnOmissionOnlyBriefly(t *testing.T) {
+	for name, test := range map[string]struct {
+		addBlocks     func(*harness)
+		expectedCount int
+	}{
+		"empty blocks":            {func(h *harness) { h.addLoadedBlocks(true, 0) }, 11},
+		"the mission load":        {func(h *harness) { h.addLoadedBlocks(true, 19) }, 18},
+		"that load in bursts":     {func(h *harness) { h.addLoadedBlocks(true, 76, 0, 0, 0) }, 20},
+		"four blocks in five":     {func(h *harness) { h.addLoadedBlocks(true, 40, 40, 40, 40); h.addLoadedBlocks(false, 0) }, 45},
+		"slow invalid entries":    {func(h *harness) { h.isSaturated, h.executionTime = true, blockInterval; h.addBlock([]byte{0xff}) }, 11},
+		"an occasional true load": {func(h *harness) { h.addLoadedBlocks(true, 100, 100, 0, 0, 0, 0, 0, 0, 0, 0) }, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.declareLate(spec{})
+			require.Equal(t, test.expectedCount, h.countExcusedBlocks(100, func() { test.addBlocks(h) }))
+		})
+	}
+}
+
+func TestSlowMachinesExpectLessOfASaturatedLeader(t *testing.T) {
+	for executionTime, isExcused := range map[time.Duration]bool{blockInterval / 2: false, blockInterval * 7 / 10: true} {
+		h := newHarness(t)
+		h.executionTime = executionTime
+		h.declareLate(spec{})
+		require.Equal(t, isExcused, h.countExcusedBlocks(90, func() { h.addLoadedBlocks(true, 20) }) == 90, "execution takes %s", executionTime)
+	}
+}
+
+func TestDebtOfSaturationEndsWithTheTermOrTheClaims(t *testing.T) {
+	for name, endDebt := range map[string]func(*harness){
+		"new leader": func(h *harness) { h.leader = 3; h.runTick() },
+		"no claims":  func(h *harness) { h.addLoadedBlocks(false, make([]time.Duration, 21)...) },
+	} {
+		h := newHarness(t)
+		h.addLoadedBlocks(true, make([]time.Duration, 30)...)
+		require.Zero(t, h.GetWait(), "a debt without a late transaction")
+		endDebt(h)
+		h.declareLate(spec{})
+		h.addLoadedBlocks(true, make([]time.Duration, 7)...)
+		require.Zero(t, h.GetWait(), name)
+	}
+}
