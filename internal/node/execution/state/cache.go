@@ -20,7 +20,7 @@ const (
 	// minShardEntries applies to a cache size of zero.
 	minShardEntries = 16
 	// readaheadSlotCount entries are prefetched for one slot. The preload stores the slots of a struct or array adjacently.
-	readaheadSlotCount = 4
+	readaheadSlotCount = 12
 
 	cacheEntryBytes = int64(unsafe.Sizeof(entry[cachedWord]{}))
 	// maxBucketBytes is the size of the buckets for each entry, just after a table has grown.
