@@ -2,10 +2,15 @@ package execution
 
 import (
 	"bytes"
+	"math/big"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/math"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -78,4 +83,26 @@ func TestSizedCacheEvictsLeastRecentlyUsedValues(t *testing.T) {
 	require.Equal(t, []string{"a", "c"}, cache.entries.Keys())
 	cache.addValue("oversized", 11)
 	require.Equal(t, []string{"oversized"}, cache.entries.Keys())
+}
+
+func TestBuildMessageMatchesGoEthereum(t *testing.T) {
+	signer, key := types.LatestSignerForChainID(common.Big1), crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
+	amounts := []*big.Int{common.Big0, common.Big1, common.Big3, math.MaxBig256, math.BigPow(2, 256)}
+	contents := []types.TxData{&types.SetCodeTx{Nonce: 1, Gas: 2, GasFeeCap: uint256.NewInt(3), AuthList: make([]types.SetCodeAuthorization, 1)}}
+	for _, first := range amounts {
+		for _, second := range amounts {
+			contents = append(contents,
+				&types.LegacyTx{GasPrice: first, Value: second, Data: []byte{1}},
+				&types.DynamicFeeTx{GasFeeCap: first, GasTipCap: second, To: &common.Address{1}, AccessList: make(types.AccessList, 1)})
+		}
+	}
+	for _, content := range contents {
+		transaction := &Transaction{Transaction: types.MustSignNewTx(key, signer, content), Sender: crypto.PubkeyToAddress(key.PublicKey)}
+		for _, baseFee := range amounts {
+			expected, expectedErr := core.TransactionToMessage(transaction.Transaction, signer, baseFee)
+			actual, err := transaction.buildMessage(signer, baseFee)
+			require.Equal(t, expectedErr, err)
+			require.Equal(t, expected, actual)
+		}
+	}
 }
