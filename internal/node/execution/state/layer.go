@@ -1,15 +1,19 @@
 package state
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"math/bits"
 
-// filterWordCount gives a layer of 2,500 changes a filter of 8 KiB, with 4% of false positives.
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// filterWordCount gives a layer of 2,500 changes a filter of 8 KiB, with under 0.5% of false positives.
 const filterWordCount = 1 << 10
 
 // layer is the difference between two states.
 type layer struct {
 	changes table[change]
-	// filter has a bit for the low 16 bits of each key hash in changes. Most reads miss every layer, and
-	// the filter stays in the L1 cache.
+	// filter is a Bloom filter of the key hashes in changes. Most reads miss every layer, and a
+	// false positive costs two cache misses.
 	filter [filterWordCount]uint64
 	// codeByHash has the code for every non-zero code hash in changes.
 	codeByHash map[common.Hash][]byte
@@ -23,12 +27,19 @@ type change struct {
 
 func newLayer() *layer { return &layer{codeByHash: make(map[common.Hash][]byte)} }
 
+// locateFilterBits returns three bits of one word, which consecutive slots share.
+func locateFilterBits(keyHash uint32) (wordIndex uint32, mask uint64) {
+	return keyHash / 64 % filterWordCount, bits.RotateLeft64(1|1<<(keyHash>>16%64)|1<<(keyHash>>22%64), int(keyHash%64))
+}
+
 func (l *layer) mayContainHash(keyHash uint32) bool {
-	return l.filter[keyHash/64%filterWordCount]>>(keyHash%64)&1 != 0
+	wordIndex, mask := locateFilterBits(keyHash)
+	return l.filter[wordIndex]&mask == mask
 }
 
 // insertChange adds a key that is absent, and returns its zero change.
 func (l *layer) insertChange(key *wordKey) *change {
-	l.filter[key.hash/64%filterWordCount] |= 1 << (key.hash % 64)
+	wordIndex, mask := locateFilterBits(key.hash)
+	l.filter[wordIndex] |= mask
 	return l.changes.insertKey(key)
 }
