@@ -142,3 +142,19 @@ func FuzzMessagesMatchGoEthereum(f *testing.F) {
 		h.requireEqualRunsAtLowerLimits(t, g, g.generateCase(uint64(gasLimit)%maxGasLimit, rawCode[:min(len(rawCode), params.MaxCodeSize)]), 1)
 	})
 }
+
+// The loop's hashes come from the lookahead, from the cache where a key repeats, and after a skipped key from neither.
+func TestLoopOverCallDataKeysMatchesGoEthereum(t *testing.T) {
+	t.Parallel()
+	const keyCount = 60
+	code, input := program.New().Push(7).Push(32).Op(vm.MSTORE), make([]byte, 4)
+	for index := range keyCount {
+		if index != keyCount-5 {
+			code.Push(len(input)).Op(vm.CALLDATALOAD, vm.PUSH0, vm.MSTORE).Push(64).Op(vm.PUSH0, vm.KECCAK256, vm.SLOAD, vm.POP)
+		}
+		input = append(input, crypto.Keccak256([]byte{byte(index % 25)})...)
+	}
+	c := newCase(400_000, code.Bytes())
+	c.message.Data = input
+	newHarness(t).requireEqualRuns(t, c)
+}

@@ -5,8 +5,6 @@ import (
 	"hash/maphash"
 
 	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/pinchain/pinchain/internal/platform/keccak"
 )
 
 const (
@@ -32,15 +30,18 @@ type cachedHash struct {
 }
 
 // computeHash returns the hash of preimage, which is valid until the next call.
-func (c *hashCache) computeHash(preimage []byte) *common.Hash {
-	hash := &c.uncachedHash
+func (f *frame) computeHash(preimage []byte) *common.Hash {
+	hash := &f.hashes.uncachedHash
 	if len(preimage) > 0 && len(preimage) <= maxCachedPreimageBytes {
-		cached := &c.entries[maphash.Bytes(hashIndexSeed, preimage)%cachedHashCount]
-		if hash = &cached.hash; bytes.Equal(cached.preimage[:cached.preimageBytes], preimage) {
+		cached := &f.hashes.entries[maphash.Bytes(hashIndexSeed, preimage)%cachedHashCount]
+		if hash = &cached.hash; bytes.Equal(cached.preimage[:cached.preimageBytes], preimage) && !f.lookahead.isNextKey(f.input, preimage) {
 			return hash
 		}
 		cached.preimageBytes = copy(cached.preimage[:], preimage)
 	}
-	*hash = keccak.ComputeHash(preimage)
+	var nextSlots []common.Hash
+	if *hash, nextSlots = f.lookahead.computeHash(f.input, preimage); len(nextSlots) > 1 {
+		f.overlay.PrefetchSlots(&f.address, nextSlots)
+	}
 	return hash
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/cpu"
 	"golang.org/x/sys/unix"
 
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -21,6 +23,8 @@ const (
 	minShardEntries = 16
 	// readaheadSlotCount entries are prefetched for one slot. The preload stores the slots of a struct or array adjacently.
 	readaheadSlotCount = 12
+	// writeBatchLength is the number of writes whose cache misses overlap.
+	writeBatchLength = 32
 
 	cacheEntryBytes = int64(unsafe.Sizeof(entry[cachedWord]{}))
 	// maxBucketBytes is the size of the buckets for each entry, just after a table has grown.
@@ -113,6 +117,23 @@ func (c *wordCache) readWords(keys []wordKey, height protocol.Height, values []c
 	return areKnown
 }
 
+// prefetchWords prefetches the buckets of all keys, and then entryCount entries for each.
+func (c *wordCache) prefetchWords(keys []wordKey, entryCount int, queue *prefetch.Queue) {
+	for index := range keys {
+		shard := c.lockShard(&keys[index])
+		prefetch.AddRange(queue, shard.words.sliceBucket(keys[index].hash))
+		shard.mutex.Unlock()
+	}
+	queue.IssuePrefetches()
+	for index := range keys {
+		shard := c.lockShard(&keys[index])
+		prefetch.AddRange(queue, shard.words.sliceEntries(keys[index].hash, entryCount))
+		shard.mutex.Unlock()
+	}
+	queue.IssuePrefetches()
+	runtime.KeepAlive(c)
+}
+
 // readEntry is readWord for a result of findIndex.
 func (s *cacheShard) readEntry(index int, height protocol.Height, value *common.Hash) bool {
 	if index < 0 {
@@ -122,6 +143,23 @@ func (s *cacheShard) readEntry(index int, height protocol.Height, value *common.
 	cached := &s.words.entries[index].value
 	*value = cached.value
 	return cached.firstHeight <= height
+}
+
+// writeChanges calls writeWord for each of changes.
+func (c *wordCache) writeChanges(changes []entry[change], height protocol.Height) {
+	var (
+		keys  [writeBatchLength]wordKey
+		queue prefetch.Queue
+	)
+	for batch := range slices.Chunk(changes, writeBatchLength) {
+		for index := range batch {
+			keys[index] = batch[index].key
+		}
+		c.prefetchWords(keys[:len(batch)], 1, &queue)
+		for index := range batch {
+			c.writeWord(&keys[index], height, &batch[index].value.current)
+		}
+	}
 }
 
 // writeWord records a change by the block at height. Heights never decrease.

@@ -184,10 +184,7 @@ func (d *Database) persistSnapshot(snapshot *Snapshot) error {
 		return err
 	}
 	// The cache must have every change of a height before any reader has its version.
-	for index := range source.layer.changes.entries {
-		changed := &source.layer.changes.entries[index]
-		d.words.writeWord(&changed.key, snapshot.Height(), &changed.value.current)
-	}
+	d.words.writeChanges(source.layer.changes.entries, snapshot.Height())
 	snapshot.source.Store(&snapshotSource{version: d.openVersion(snapshot.Height())})
 	if expired := d.removeExpiredState(snapshot.Height()); expired != nil {
 		return d.releaseVersion(expired)

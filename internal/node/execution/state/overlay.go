@@ -5,6 +5,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/pinchain/pinchain/internal/platform/prefetch"
 )
 
 // maxRetainedCodes bounds the contracts whose code an Overlay keeps for its next transaction.
@@ -26,6 +28,7 @@ type Overlay struct {
 	// slotRanges has the arguments of ReadSlots. slotKeys is its buffer.
 	slotRanges []keyRange
 	slotKeys   []wordKey
+	prefetches prefetch.Queue
 	codeByHash map[common.Hash][]byte
 	journal    []journalEntry
 	revisions  []revision

@@ -37,6 +37,16 @@ func (o *Overlay) ReadSlots(address common.Address, firstSlot common.Hash, value
 	o.monitor.addReads(keys...)
 }
 
+// PrefetchSlots overlaps the cache misses of later reads of slots. It reads no word.
+func (o *Overlay) PrefetchSlots(address *common.Address, slots []common.Hash) {
+	keys := slices.Grow(o.slotKeys[:0], len(slots))[:len(slots)]
+	for index := range slots {
+		keys[index].setFields(kindStorage, address, &slots[index])
+	}
+	o.slotKeys = keys
+	o.reader.database.words.prefetchWords(keys, readaheadSlotCount, &o.prefetches)
+}
+
 // advanceSlot adds distance to the slot of k, modulo 2^256.
 func (k *wordKey) advanceSlot(distance uint64) {
 	if lastByte := &k.encoding[storageKeyBytes-1]; uint64(*lastByte)+distance <= 0xff {

@@ -53,10 +53,25 @@ func (t *table[V]) findSuccessor(key *wordKey, previousIndex int) int {
 	return t.findIndex(key)
 }
 
-// prefetchEntries prefetches count entries, from the first in the chain of hash.
-func (t *table[V]) prefetchEntries(hash uint32, count int) {
+// sliceBucket returns the one bucket of hash, or nothing.
+func (t *table[V]) sliceBucket(hash uint32) []uint32 {
+	if len(t.buckets) == 0 {
+		return nil
+	}
+	return t.buckets[hash&uint32(len(t.buckets)-1):][:1]
+}
+
+// sliceEntries returns at most count entries, from the first in the chain of hash.
+func (t *table[V]) sliceEntries(hash uint32, count int) []entry[V] {
 	if start := int(t.getFirstLink(hash)) - 1; start >= 0 {
-		prefetch.IssuePrefetch(t.entries[start:min(start+count, len(t.entries))])
+		return t.entries[start:min(start+count, len(t.entries))]
+	}
+	return nil
+}
+
+func (t *table[V]) prefetchEntries(hash uint32, count int) {
+	if entries := t.sliceEntries(hash, count); entries != nil {
+		prefetch.IssuePrefetch(entries)
 	}
 }
 
