@@ -131,8 +131,9 @@ func (p *Pool) recordUsage(block *execution.Block) {
 func (p *Pool) applyBlock(block *execution.Block) {
 	t, now := p.table, p.config.Now()
 	if payload := p.payloads.findPayload(block.PayloadHash()); payload != nil {
+		fingerprints := p.listFingerprints(payload)
 		for _, index := range block.EntryIndexes {
-			t.markExecuted(payload.Transactions[index])
+			t.markExecuted(fingerprints[index])
 		}
 	}
 	for index, transaction := range block.Transactions() {

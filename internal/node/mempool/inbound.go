@@ -32,13 +32,14 @@ type Source struct {
 // RenewPooled renews those of encodings that are pooled, and returns the indexes of those that need validation.
 // getSource takes an index of encodings.
 func (p *Pool) RenewPooled(encodings [][]byte, getSource func(index int) Source) (missing []int) {
+	fingerprints, missing := p.table.computeFingerprints(encodings), make([]int, 0, len(encodings))
 	p.peerLocks.table.Lock()
 	defer p.peerLocks.table.Unlock()
 	now := p.config.Now()
-	for index, raw := range encodings {
-		e := p.table.findEncoding(raw)
+	for index, fingerprint := range fingerprints {
+		e := p.table.entryByFingerprint[fingerprint]
 		if e == nil {
-			if !p.table.isRecentlyExecuted(raw) {
+			if !p.table.isRecentlyExecuted(fingerprint) {
 				missing = append(missing, index)
 			}
 		} else if source := getSource(index); p.isPeer(source.From) {

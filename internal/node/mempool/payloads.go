@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,13 +19,17 @@ const maxUnexecutedBlocks = 1
 type payloadTracker struct {
 	proposals, finalized            []*protocol.SealedPayload
 	executedHeight, finalizedHeight protocol.Height
+	// fingerprintsByHash has those of the transactions of each payload, which is read up to six times while it is tracked.
+	fingerprintsByHash map[common.Hash][]uint64
 }
 
 // ObservePayload records a payload that this validator has built or verified.
 func (p *Pool) ObservePayload(payload *protocol.SealedPayload) {
+	fingerprints := p.table.computeFingerprints(payload.Transactions)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if payload.Height > p.payloads.finalizedHeight {
+		p.payloads.fingerprintsByHash[payload.Hash] = fingerprints
 		p.markOrdered(payload)
 		if p.payloads.findPayload(payload.Hash) == nil {
 			p.payloads.proposals = append(p.payloads.proposals, payload)
@@ -49,9 +54,19 @@ func (p *Pool) HasBacklog() bool {
 	return uint64(p.environment.Chain.Head().Load().Height()) < p.backlogHeight.Load()
 }
 
+// listFingerprints returns those of the transactions of payload.
+func (p *Pool) listFingerprints(payload *protocol.SealedPayload) []uint64 {
+	fingerprints, isKnown := p.payloads.fingerprintsByHash[payload.Hash]
+	if !isKnown {
+		fingerprints = p.table.computeFingerprints(payload.Transactions)
+		p.payloads.fingerprintsByHash[payload.Hash] = fingerprints
+	}
+	return fingerprints
+}
+
 func (p *Pool) markOrdered(payload *protocol.SealedPayload) {
-	for _, raw := range payload.Transactions {
-		if e := p.table.findEncoding(raw); e != nil {
+	for _, fingerprint := range p.listFingerprints(payload) {
+		if e := p.table.entryByFingerprint[fingerprint]; e != nil {
 			e.orderedHeight = max(e.orderedHeight, payload.Height)
 			rank := e.rank
 			rank.isOrdered = p.isOrdered(e)
@@ -161,4 +176,5 @@ func (t *payloadTracker) prunePayloads() {
 		return slices.Delete(payloads, 0, max(len(payloads)-maxTrackedPayloads, 0))
 	}
 	t.proposals, t.finalized = prune(t.proposals, t.finalizedHeight), prune(t.finalized, t.executedHeight)
+	maps.DeleteFunc(t.fingerprintsByHash, func(hash common.Hash, _ []uint64) bool { return t.findPayload(hash) == nil })
 }

@@ -148,6 +148,7 @@ func New(config Config, environment Environment) *Pool {
 			Accept: 1<<types.LegacyTxType | 1<<types.AccessListTxType | 1<<types.DynamicFeeTxType | 1<<types.SetCodeTxType,
 		},
 		table: newTable(), local: &quota{limit: maxLocalWeight, shared: new(int)}, estimator: newEstimator(),
+		payloads: payloadTracker{fingerprintsByHash: make(map[common.Hash][]uint64)},
 	}
 	p.directLocks, p.clientLocks, p.peerLocks = poolLocks{head: &p.headMutex, table: &p.mutex}, p.newGatedLocks(), p.newGatedLocks()
 	p.EnterEpoch(config.Network)

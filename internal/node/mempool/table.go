@@ -89,20 +89,27 @@ func newTable() *table {
 // computeFingerprint needs no mutex.
 func (t *table) computeFingerprint(raw []byte) uint64 { return maphash.Bytes(t.seed, raw) }
 
+func (t *table) computeFingerprints(encodings [][]byte) []uint64 {
+	fingerprints := make([]uint64, len(encodings))
+	for index, raw := range encodings {
+		fingerprints[index] = t.computeFingerprint(raw)
+	}
+	return fingerprints
+}
+
 // findEncoding returns nil unless raw is pooled.
 func (t *table) findEncoding(raw []byte) *Entry {
 	return t.entryByFingerprint[t.computeFingerprint(raw)]
 }
 
-func (t *table) isRecentlyExecuted(raw []byte) bool {
-	fingerprint := t.computeFingerprint(raw)
+func (t *table) isRecentlyExecuted(fingerprint uint64) bool {
 	return slices.ContainsFunc(t.wasExecuted[:], func(fingerprints map[uint64]struct{}) bool {
 		_, isExecuted := fingerprints[fingerprint]
 		return isExecuted
 	})
 }
 
-func (t *table) markExecuted(raw []byte) { t.wasExecuted[0][t.computeFingerprint(raw)] = struct{}{} }
+func (t *table) markExecuted(fingerprint uint64) { t.wasExecuted[0][fingerprint] = struct{}{} }
 
 // iterateEntries requires that the table does not change meanwhile.
 func (t *table) iterateEntries() iter.Seq[*Entry] {

@@ -43,6 +43,15 @@ func (v *View) ListUnexecuted(tip *protocol.SealedPayload) (payloads []*protocol
 // FindEncoding returns nil unless raw is pooled.
 func (v *View) FindEncoding(raw []byte) *Entry { return v.pool.table.findEncoding(raw) }
 
+// ListEntries returns the result of FindEncoding for each transaction of payload.
+func (v *View) ListEntries(payload *protocol.SealedPayload) []*Entry {
+	entries := make([]*Entry, len(payload.Transactions))
+	for index, fingerprint := range v.pool.listFingerprints(payload) {
+		entries[index] = v.pool.table.entryByFingerprint[fingerprint]
+	}
+	return entries
+}
+
 // FindHash returns nil unless the transaction with hash is pooled.
 func (v *View) FindHash(hash common.Hash) *Entry { return v.pool.table.entryByHash[hash] }
 

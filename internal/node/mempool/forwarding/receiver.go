@@ -165,6 +165,7 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	defer r.mutex.Unlock()
 	r.pendingJobCount--
 	r.nextMergeAt = r.config.Now().Add(mergeDelay)
+	batch = make([]item, 0, min(r.queuedWeight, mempool.MaxBatchWeight))
 	for batchWeight := 0; r.isLeading && r.queuedWeight > 0 && batchWeight < mempool.MaxBatchWeight; {
 		source := r.waiting[0]
 		if source.excessWeight == 0 {
@@ -182,15 +183,15 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 	return batch, r.queuedWeight > r.pendingJobCount*mempool.MaxBatchWeight
 }
 
-// removeKnown drops the items that have entered the pool while they were queued, and returns the repetitions within
+// removeKnown overwrites batch. It drops the items that have entered the pool while they were queued, and returns the repetitions within
 // batch separately. Several witnesses relay each late transaction at about the same time.
 func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
-	isSeen := make(map[string]bool, len(batch))
+	isSeen, unique := make(map[uint64]bool, len(batch)), batch[:0]
 	for _, next := range r.renewItems(batch) {
-		if isSeen[string(next.raw)] {
+		if isSeen[next.fingerprint] {
 			repeated = append(repeated, next)
 		} else {
-			unique, isSeen[string(next.raw)] = append(unique, next), true
+			unique, isSeen[next.fingerprint] = append(unique, next), true
 		}
 	}
 	return unique, repeated
@@ -199,7 +200,7 @@ func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
 // renewItems returns those of items that need validation. It locks the pool only once: on saturated cores,
 // each wait for that mutex costs a pass through the scheduler's queue.
 func (r *Receiver) renewItems(items []item) (missing []item) {
-	encodings := make([][]byte, len(items))
+	encodings, missing := make([][]byte, len(items)), make([]item, 0, len(items))
 	for index, next := range items {
 		encodings[index] = next.raw
 	}
@@ -221,12 +222,11 @@ func (r *Receiver) validateBatch() {
 	batch, repeated := r.removeKnown(batch)
 	// Environment.DecodeReceived takes hints for the first encodings.
 	slices.SortStableFunc(batch, func(a, b item) int { return len(b.hint) - len(a.hint) })
-	var encodings [][]byte
-	var hints []byte
+	encodings, hints := make([][]byte, 0, len(batch)), make([]byte, 0, len(batch)*senderhint.Size)
 	for _, next := range batch {
 		encodings, hints = append(encodings, next.raw), append(hints, next.hint...)
 	}
-	var valid []mempool.Received
+	valid := make([]mempool.Received, 0, len(batch))
 	for index, transaction := range r.environment.DecodeReceived(encodings, hints) {
 		next := batch[index]
 		if transaction == nil {
@@ -243,7 +243,9 @@ func (r *Receiver) validateBatch() {
 	if err := r.pool.AdmitReceived(valid); err != nil {
 		r.config.Logger.Debug("dropped peers' transactions", "count", len(valid), "error", err)
 	}
-	r.renewItems(repeated)
+	if len(repeated) > 0 {
+		r.renewItems(repeated)
+	}
 }
 
 // rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.

@@ -69,9 +69,10 @@ func (f *forecast) addBlock(block *execution.Block) {
 // addPayload runs the meter of execution on estimates.
 func (f *forecast) addPayload(payload *protocol.SealedPayload) {
 	meter, cursor := f.view.Capacity.BeginPayload(f.balance, &payload.Payload), payload.NewEntryCursor()
-	for range payload.Transactions {
+	entries := f.view.ListEntries(payload)
+	for range entries {
 		index, list := cursor.TakeEntry(meter)
-		e := f.view.FindEncoding(payload.Transactions[index])
+		e := entries[index]
 		switch {
 		case e == nil && meter.HasRoom():
 			meter.AddPaid(list, f.view.EstimateUnknown(payload.Transactions[index]))
