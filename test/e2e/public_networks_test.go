@@ -56,7 +56,7 @@ func (o *operator) readStatus() string {
 func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.SigNetParams)
-	for range 6 { // A node answers once six blocks are recent.
+	for range 18 { // A node whose peer announces no new block answers once that many are recent.
 		chain.mineBlock()
 	}
 	o := initializeOperatorOn(t, bitcoin.Signet, "alice", chain.peer.Address())

@@ -18,7 +18,7 @@ Found by an independent model reviewer, by reading.
 
 **Fix.** The third rule. Two to five such blocks date the tip at most 20 to 50 minutes after the block before them, which is on average its true time.
 
-**Still open.** Six in a row. Their headers are also those of a current chain that has resumed after a pause, so any rule that accepts such a chain after n blocks accepts n blocks dated ahead.
+**Left open,** and [fixed later](six-future-timestamps.md). Six in a row. Their headers are also those of a current chain that has resumed after a pause, so any rule that accepts such a chain after n blocks accepts n blocks dated ahead.
 
 **Cost.** After the external chain has paused for more than the period, a starting node waits for up to six blocks instead of two.
 

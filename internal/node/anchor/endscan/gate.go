@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -58,8 +59,9 @@ type Gate struct {
 	missedScanner atomic.Pointer[Scanner]
 	omitted       *omittedScan
 	answered      watch.Value[position]
-	// saved belongs to advanceState.
-	saved record
+	// Only advanceState changes saved and growth.
+	saved  record
+	growth growthDetector
 
 	// isSkipping lasts from an operator's request until the first answer.
 	isSkipping atomic.Bool
@@ -91,6 +93,9 @@ func OpenGate(config GateConfig) (*Gate, error) {
 	}
 	return g, nil
 }
+
+// GetScannedHeight returns the height above which the scan has yet to read the external blocks.
+func (g *Gate) GetScannedHeight() bitcoin.Height { return g.scanner.published.Load().Scanned.Height }
 
 // CheckEnd returns an error that wraps ErrEpochEnded from the first confirmation of an end anchor that the node's epochs lack.
 func (g *Gate) CheckEnd() error {
@@ -151,7 +156,8 @@ func (g *Gate) addScanEvidence(p progress) time.Time {
 	}
 	localNow, status := time.Now(), g.config.Observer.GetStatus()
 	now := localNow.Round(0).Add(status.ClockCorrection)
-	scanTime := findTipTime(g.config.Network, block, g.config.Observer.Tip().Load(), status.PeerChains, now)
+	growthTime := now.Add(-measureAge(g.growth.growthTime.Load(), localNow))
+	scanTime := findTipTime(g.config.Network, block, g.config.Observer.Tip().Load(), status.PeerChains, growthTime, now)
 	if age := now.Sub(scanTime); age < g.period {
 		g.addEvidence(localNow.Add(-age))
 	}
@@ -224,6 +230,7 @@ func (g *Gate) advanceState(tip *headertree.Node) error {
 		return err
 	}
 	next, now := g.saved, time.Now()
+	g.growth.recordPeers(g.config.Observer.GetStatus().PeerChains, tip, now)
 	scanTime := g.addScanEvidence(g.scanner.published.Load())
 	if scanTime.Sub(time.UnixMilli(int64(next.TipUnixMilliseconds))) >= g.config.Network.External.Network.BlockInterval()/2 {
 		next.TipUnixMilliseconds = uint64(scanTime.UnixMilli())

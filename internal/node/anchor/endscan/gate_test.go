@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -214,22 +215,40 @@ func TestAgeOfTheTipFollowsTheClocksOfTheExternalPeers(t *testing.T) {
 // receiveFutureDatedBlocks has the peer of a returning node stop at count old blocks whose timestamps are ahead of the clock.
 func (h *harness) receiveFutureDatedBlocks(count int) {
 	h.missBlocks()
-	tip := h.chain.Tip.Ancestor(30)
-	for index := range count {
+	h.receiveFutureDatedChildren(h.chain.Tip.Ancestor(30), count)
+}
+
+func (h *harness) receiveFutureDatedChildren(parent *bitcointest.Block, count int) {
+	tip := parent
+	for range count {
 		tip = h.chain.External.MineCustomBlock(tip, func(block *wire.MsgBlock) {
-			block.Header.Timestamp = time.Now().Add(time.Hour + time.Duration(index)*time.Second)
+			block.Header.Timestamp = time.Now().Add(time.Hour + time.Duration(tip.Ref.Height-30)*time.Second)
 		})
 	}
-	nodes, err := h.Headers().AddHeaders(tip.ListHeadersAbove(30))
+	nodes, err := h.Headers().AddHeaders(tip.ListHeadersAbove(parent.Ref.Height))
 	require.NoError(h.t, err)
 	h.receiveChain(nodes[count-1])
 }
 
-func TestFiveFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
-	for count := 2; count <= 5; count++ {
+func TestSeventeenFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
+	for count := 2; count <= 17; count++ {
 		runWithClock(t, func(_ *testing.T, h *harness) {
 			h.receiveFutureDatedBlocks(count)
 			h.requireLastingRefusal()
 		})
 	}
+}
+
+// The headers are also those of a current chain that has resumed after a pause.
+func TestSixRecentTimestampsSufficeOnceThePeerAnnouncesANewBlock(t *testing.T) {
+	runWithClock(t, func(t *testing.T, h *harness) {
+		h.receiveFutureDatedBlocks(6)
+		require.Error(t, h.scanAndCheck())
+		h.peers[0].IsComplete = false
+		require.Error(t, h.scanAndCheck())
+		h.receiveFutureDatedChildren(h.chain.External.GetBlock(h.tip.Load().Hash()), 1)
+		require.Error(t, h.scanAndCheck(), "the peer may have stopped while it was disconnected")
+		h.receiveFutureDatedChildren(h.chain.External.GetBlock(h.tip.Load().Hash()), 1)
+		require.NoError(t, h.scanAndCheck())
+	})
 }

@@ -36,11 +36,24 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 }
 
 // Such headers are also those of a current chain that has resumed after a pause.
-func TestSixFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
+func TestEighteenFutureTimestampsDoNotMakeAnOldTipRecent(t *testing.T) {
 	var err error
 	runWithClock(t, func(_ *testing.T, h *harness) {
-		h.receiveFutureDatedBlocks(6)
+		h.receiveFutureDatedBlocks(18)
 		err = h.scanAndCheck()
 	})
 	knownbug.ExpectFailure(t, "refusal", func(t testing.TB) { require.Error(t, err, "refusal") })
+}
+
+// The node receives the same headers and blocks if the omitted block has no end anchor, in which case the operator's request must work.
+func TestEndAnchorInABlockThatNoPeerHasSuspendsTheNode(t *testing.T) {
+	h := newHarness(t)
+	h.anchorChange(10)
+	h.chain.MineEmptyBlocks(40)
+	h.firstBodyHeight = 30
+	h.requestSkip()
+	require.NoError(t, h.syncAndCheck())
+	require.NoError(t, h.scanAndCheck())
+	require.NoError(t, h.gate.omitted.scanChain(t.Context(), h.tip.Load()))
+	knownbug.ExpectFailure(t, "refusal", func(t testing.TB) { require.ErrorIs(t, h.gate.CheckEpochs(), ErrEpochEnded, "refusal") })
 }

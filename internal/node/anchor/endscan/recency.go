@@ -7,14 +7,37 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/headertree"
 	"github.com/pinchain/pinchain/internal/node/external/observer"
+	"github.com/pinchain/pinchain/internal/platform/watch"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxPinAgeAtGenesis is how much older than the genesis file its pin can be on a chain whose timestamps follow the clock.
 const maxPinAgeAtGenesis = 24 * time.Hour
 
-// comparedTimestampCount is the number of consecutive blocks that must be dated ahead to make an old tip seem recent.
-const comparedTimestampCount = 6
+// The timestamps of this many blocks must be recent, with and without evidence that a peer still receives blocks.
+// Six blocks that are dated 2 hours ahead raise the median time, which forces the dates of about 12 more ahead.
+const (
+	liveTimestampCount = 6
+	idleTimestampCount = 18
+)
+
+// growthDetector finds the last time at which a synced peer announced a new best block. A peer that has stopped never does.
+type growthDetector struct {
+	// peers are those of the last call of recordPeers, at recordTime.
+	peers      []observer.PeerChain
+	recordTime time.Time
+	// growthTime is a local time, or zero. Other goroutines may read it.
+	growthTime watch.Value[time.Time]
+}
+
+func (d *growthDetector) recordPeers(peers []observer.PeerChain, indexedTip *headertree.Node, now time.Time) {
+	for index, previous := range d.peers {
+		if peer := peers[index]; previous.IsComplete && peer.IsComplete && peer.Tip.HasMoreWork(previous.Tip) && !indexedTip.HasMoreWork(peer.Tip) {
+			d.growthTime.Store(d.recordTime)
+		}
+	}
+	d.peers, d.recordTime = slices.Clone(peers), now
+}
 
 // getProtectedPeriod returns the mean time in which an end anchor becomes deep. Retired keys count against f for that long.
 func getProtectedPeriod(network *protocol.Network) time.Duration {
@@ -25,7 +48,8 @@ func getProtectedPeriod(network *protocol.Network) time.Duration {
 //
 // A peer that lags or is cut off cannot be told from a current one by its messages, so the evidence is a timestamp.
 // Timestamps say nothing on a chain that is mined on demand. There the evidence is the word of every configured peer.
-func findTipTime(network *protocol.Network, block, indexedTip *headertree.Node, peers []observer.PeerChain, now time.Time) time.Time {
+// growthTime is that of a growthDetector, on the clock of now.
+func findTipTime(network *protocol.Network, block, indexedTip *headertree.Node, peers []observer.PeerChain, growthTime, now time.Time) time.Time {
 	isNear := func(tip *headertree.Node) bool {
 		return !tip.HasMoreWork(block) || block.Contains(findDeepBlock(network, tip))
 	}
@@ -39,15 +63,16 @@ func findTipTime(network *protocol.Network, block, indexedTip *headertree.Node, 
 	if !slices.ContainsFunc(peers, func(peer observer.PeerChain) bool { return agrees(peer) && peer.Tip.Contains(block) }) {
 		return time.Time{}
 	}
-	return slices.MinFunc([]time.Time{now, estimateBlockTime(network, block)}, time.Time.Compare)
+	activeTime := slices.MaxFunc([]time.Time{growthTime, estimateBlockTime(network, block, idleTimestampCount)}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{now, activeTime, estimateBlockTime(network, block, liveTimestampCount)}, time.Time.Compare)
 }
 
 // estimateBlockTime returns a time at which block probably existed or was about to. A miner can date a block 2 hours ahead, so it is the
 // earliest of the timestamps of block and its parent, and of the times at which block was expected after each of the next ancestors.
 // Without that allowance, the ordinary age of those ancestors would make one start in eight wait for a block.
-func estimateBlockTime(network *protocol.Network, block *headertree.Node) time.Time {
+func estimateBlockTime(network *protocol.Network, block *headertree.Node, timestampCount int) time.Time {
 	times := []time.Time{block.Header().Timestamp}
-	for ancestor := block.Parent(); ancestor != nil && len(times) < comparedTimestampCount; ancestor = ancestor.Parent() {
+	for ancestor := block.Parent(); ancestor != nil && len(times) < timestampCount; ancestor = ancestor.Parent() {
 		var allowance time.Duration
 		if distance := len(times); distance > 1 {
 			allowance = time.Duration(distance) * network.External.Network.BlockInterval()
