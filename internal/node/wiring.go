@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/anchor/endscan"
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
@@ -115,6 +116,7 @@ func (v *validator) openStores() (err error) {
 		return v.getEpoch().bodies.FetchBlock(ctx, hash)
 	}
 	observerConfig.GetNetworkTime = func() (time.Time, bool) { return v.getEpoch().clock.Now(), !v.getEpoch().isFollower() }
+	observerConfig.GetScannedHeight = func() bitcoin.Height { return v.endAnchors.GetScannedHeight() }
 	v.observer, err = observer.Open(observerConfig)
 	if err != nil {
 		return err

@@ -147,8 +147,11 @@ func (x *indexer) connectBlock(task indexTask, prepared preparedBlock) error {
 // applyExecutedPin saves pin, then lets the index and the block store prune relative to it.
 // pin is nil while its header is unknown.
 func (x *indexer) applyExecutedPin(pin *headertree.Node) error {
-	if pin == nil || pin == x.executedPin {
+	if pin == nil {
 		return nil
+	}
+	if x.index.RetainChanges(x.scripts.FindResumeHeight(pin)); pin == x.executedPin {
+		return x.pruneBodies() // A reader may have advanced.
 	}
 	if genesisPin := x.config.GenesisPin; pin.Hash() == genesisPin.Hash && !pin.Ref().Equal(genesisPin) {
 		return fmt.Errorf("genesis pin %s with work %s contradicts its header, which has height %d and work %s",

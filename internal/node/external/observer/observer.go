@@ -74,6 +74,8 @@ type Config struct {
 	RetainsPinnedBodies bool
 	// SpareBodyCount is the number of older pinned bodies that are kept for peers that are behind. A missing one is not fetched.
 	SpareBodyCount bitcoin.Height
+	// GetScannedHeight, unless nil, returns the height above which the scan for end anchors has yet to read the bodies.
+	GetScannedHeight func() bitcoin.Height
 	// KeepsUndoLog keeps that log also without RetainsPinnedBodies, down to the height of SetFirstRetainedPin.
 	KeepsUndoLog bool
 	// Archive disables the pruning of bodies.

@@ -11,6 +11,9 @@ import (
 // DefaultSpareBodyCount is the distance below the executed pin at which the index can still export a snapshot.
 const DefaultSpareBodyCount = 256
 
+// maxRetainedScanLag bounds the bodies that are kept for Config.GetScannedHeight, because anyone can delay that scan.
+const maxRetainedScanLag = 2048
+
 // findWindowStart returns the ancestor of pin that precedes its spent window and its unflushed blocks.
 func (o *Observer) findWindowStart(pin *headertree.Node) *headertree.Node {
 	return pin.Ancestor(pin.Height() - min(pin.Height(), bitcoin.Height(max(o.config.SpentWindow, outputindex.MaxUnflushedBlocks))))
@@ -24,15 +27,27 @@ func (o *Observer) findRequiredHorizon(pin *headertree.Node) *headertree.Node {
 	return o.findWindowStart(pin)
 }
 
-// findPruneHorizon returns the highest ancestor of executedPin whose body this node deletes. A peer that installs a snapshot
-// needs the spent window of that snapshot's pin to name spenders, and may find those bodies nowhere else.
+// findPruneHorizon returns the highest ancestor of executedPin whose body this node deletes. It lists every reader of old bodies.
 func (o *Observer) findPruneHorizon(executedPin *headertree.Node) *headertree.Node {
-	height := executedPin.Height()
+	// Execution, the output index after a restart, and the spender tables need the window of the executed pin. A peer that
+	// installs a snapshot needs that of the snapshot's pin to name spenders, and may find those bodies nowhere else.
+	pinHeight := executedPin.Height()
 	for _, pin := range o.exportedPins.Range {
-		height = min(height, pin.(*headertree.Node).Height())
+		pinHeight = min(pinHeight, pin.(*headertree.Node).Height())
 	}
-	horizon := o.findRequiredHorizon(executedPin.Ancestor(height))
-	return horizon.Ancestor(horizon.Height() - min(horizon.Height(), o.config.SpareBodyCount))
+	height := o.findRequiredHorizon(executedPin.Ancestor(pinHeight)).Height()
+	height -= min(height, o.config.SpareBodyCount)
+
+	// The script index would otherwise be built again.
+	height = min(height, o.scripts.FindResumeHeight(executedPin))
+
+	// The scan for end anchors would otherwise need an unpruned external peer.
+	if o.config.GetScannedHeight != nil {
+		if scannedHeight := o.config.GetScannedHeight(); scannedHeight+maxRetainedScanLag >= executedPin.Height() {
+			height = min(height, scannedHeight)
+		}
+	}
+	return executedPin.Ancestor(height)
 }
 
 // SetFirstRetainedPin takes the pin height of the first local block that is not pruned. A reorg that forks below it may rebuild the index.

@@ -80,3 +80,16 @@ func TestPruningKeepsSpareBodiesAndTheWindowOfAnExportedPin(t *testing.T) {
 	last := h.chain.MineEmptyBlocks(later, 2)
 	requireHorizon(last, last)
 }
+
+func TestPruningKeepsTheBodiesThatTheEndScanHasNotRead(t *testing.T) {
+	h := newHarness(t, 1)
+	h.nextConfig.GetScannedHeight = func() bitcoin.Height { return h.base.Ref.Height + 5 }
+	h.startObserver()
+	pin := h.chain.MineEmptyBlocks(h.base, 2*testSpentWindow)
+	h.advanceTip(pin)
+	h.SetExecutedPin(pin.Ref.Hash)
+	h.waitUntil("the scanned bodies are pruned", func() bool { return !h.holdsBody(pin.Ancestor(h.base.Ref.Height + 5)) })
+	h.stopObserver() // That completes the pruning.
+	h.startObserver()
+	require.True(t, h.holdsBody(pin.Ancestor(h.base.Ref.Height+6)))
+}

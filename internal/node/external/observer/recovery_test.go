@@ -116,6 +116,7 @@ func TestPruningKeepsRecentAndOrphanedBodies(t *testing.T) {
 			orphaned := h.minePaymentBlocks(h.base, 1)
 			h.advanceTip(orphaned)
 			pin := h.executePastUndoData()
+			h.waitUntil("the script index releases the bodies", func() bool { return archive || !h.holdsBody(pin.Ancestor(pin.Ref.Height-testSpentWindow)) })
 			h.stopObserver()
 
 			h.startObserver()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func (h *harness) waitForScriptIndex(pin *bitcointest.Block) {
@@ -38,7 +37,27 @@ func TestPruningKeepsTheBodiesThatALaggingScriptIndexNeeds(t *testing.T) {
 	h.waitForScriptIndex(pin)
 	h.stopObserver()
 
-	buildCount := strings.Count(log.String(), "building the script index")
-	require.LessOrEqual(t, buildCount, 2)
-	knownbug.ExpectFailure(t, "builds", func(t testing.TB) { require.Equal(t, 1, buildCount, "builds") })
+	require.Equal(t, 1, strings.Count(log.String(), "building the script index"))
+}
+
+// The lag exceeds the blocks whose spent outputs the output index keeps for its views.
+func TestPruningWaitsForTheScriptIndexAndThenContinues(t *testing.T) {
+	h := newHarness(t, 1)
+	var log strings.Builder
+	h.nextConfig.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	h.startObserver()
+	h.waitForScriptIndex(h.base)
+	pin := h.base
+	for range 8 {
+		pin = h.chain.MineEmptyBlocks(h.minePaymentBlocks(pin, 2), 78)
+		h.advanceTip(pin)
+		h.SetExecutedPin(pin.Ref.Hash)
+	}
+	first := pin.Ancestor(h.base.Ref.Height + 1)
+	require.True(t, h.holdsBody(first))
+
+	h.waitForScriptIndex(pin)
+	h.waitUntil("the bodies below the window are pruned", func() bool { return !h.holdsBody(pin.Ancestor(pin.Ref.Height - testSpentWindow)) })
+	h.stopObserver()
+	require.Equal(t, 1, strings.Count(log.String(), "building the script index"))
 }

@@ -17,7 +17,7 @@ func (o *Observer) openScriptIndex() (*scriptindex.Index, error) {
 	return scriptindex.Open(scriptindex.Config{
 		FileSystem: vfs.Default, Directory: filepath.Join(o.config.IndexDirectory, "scripts"),
 		SpentWindow: o.config.SpentWindow, Headers: o.Headers(), Outputs: o.index,
-		LoadBlock: o.loadBlock, RequestBlock: o.requestBody, ExpectsBlock: o.ExpectsPinnedBody, Logger: o.config.Logger,
+		LoadBlock: o.loadBlock, RequestBlock: o.requestBody, ExpectsBlock: o.ExpectsPinnedBody, ObserveSave: o.signalEvent, Logger: o.config.Logger,
 	})
 }
 

@@ -16,12 +16,21 @@ import (
 // replaces the previous value, and restores nothing that has expired.
 func (x *Index) RetainViews(pinHeight bitcoin.Height) { x.retainedHeight.Store(&pinHeight) }
 
+// RetainChanges is RetainViews for ListChanges of the blocks above parentHeight.
+func (x *Index) RetainChanges(parentHeight bitcoin.Height) {
+	x.changesParentHeight.Store(&parentHeight)
+}
+
 // getOldestViewHeight returns the height from which the floor's distance counts.
 func (x *Index) getOldestViewHeight(executedPin *headertree.Node) bitcoin.Height {
+	height := executedPin.Height()
 	if retained := x.retainedHeight.Load(); retained != nil {
-		return min(executedPin.Height(), *retained+x.limits.viewMargin)
+		height = min(height, *retained+x.limits.viewMargin)
 	}
-	return executedPin.Height()
+	if parent := x.changesParentHeight.Load(); parent != nil {
+		height = min(height, *parent+bitcoin.Height(x.config.SpentWindow)+x.limits.viewMargin)
+	}
+	return height
 }
 
 // GetHistoricalView is GetView, and also serves an orphaned pin whose deltas an eviction or a restart has

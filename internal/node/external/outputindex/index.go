@@ -86,6 +86,8 @@ type Index struct {
 	minUndoHeight atomic.Uint32
 	// state is replaced under mutex and read without it. It is nil after Close.
 	state atomic.Pointer[state]
+	// changesParentHeight is nil before RetainChanges.
+	changesParentHeight atomic.Pointer[bitcoin.Height]
 	// retainedHeight is nil before RetainViews. orphanedDeltas is the cache of openHistoricalReader.
 	retainedHeight atomic.Pointer[bitcoin.Height]
 	orphanedDeltas *lru.Cache[chainhash.Hash, *delta]

@@ -153,6 +153,7 @@ func (f *follower) installMerge() error {
 	merge := f.merge
 	if f.cancelMerge(); merge.err == nil {
 		f.publishHead(f.head.Load().replaceLayers(merge.start, merge.end, merge.result))
+		f.setSavedBlock(merge.result.block)
 		f.derivedVersions.Purge() // They would keep the replaced files on disk.
 	}
 	return merge.err

@@ -1,8 +1,10 @@
 package scriptindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,11 +18,27 @@ import (
 // maxPacingPause keeps a stalled write from causing an equally long pause.
 const maxPacingPause = 100 * time.Millisecond
 
+// deferralDivisor gives the part of limits.maxFollowedBlocks by which the target may move in one period of a deferral that ends.
+const deferralDivisor = 8
+
+var errBuildObsolete = errors.New("the pin has moved too far during the build")
+
+// deferral delays the next build while the target moves as fast as it did during a build that became obsolete.
+// Such a build would only be followed by another, and keeps replaced tables of the output index on disk.
+type deferral struct {
+	// period is the duration of the obsolete build. target is that at the start of the current period.
+	period time.Duration
+	target *headertree.Node
+	// expiry is nil without a deferral.
+	expiry <-chan time.Time
+}
+
 // follower is the one goroutine that moves the head.
 type follower struct {
 	*Index
 	// merge is the running merge into a file, or nil.
-	merge *fileMerge
+	merge    *fileMerge
+	deferral deferral
 }
 
 func (f *follower) followPins(ctx context.Context) (err error) {
@@ -34,8 +52,16 @@ func (f *follower) followPins(ctx context.Context) (err error) {
 		case request := <-f.requests:
 			err = f.serveRequest(ctx, request)
 		case <-f.getMergeDone():
-			if err = f.installMerge(); f.recordDamage(f.head.Load(), err) {
+			// The layers that arrived during the merge keep their bodies from being pruned.
+			if err = f.compactHead(ctx); f.recordDamage(f.head.Load(), err) {
 				err = nil
+			}
+		case <-f.deferral.expiry:
+			if countSteps(f.deferral.target, pin) > f.limits.maxFollowedBlocks/deferralDivisor {
+				f.deferBuild(f.deferral.period)
+			} else {
+				f.deferral = deferral{}
+				err = f.moveToTarget(ctx, pin)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -44,9 +70,13 @@ func (f *follower) followPins(ctx context.Context) (err error) {
 	return err
 }
 
-// moveToTarget ignores nil, an earlier pin that has a version, and one that has left the output index.
+func (f *follower) deferBuild(period time.Duration) {
+	f.deferral = deferral{period, f.target.Load(), time.After(period)}
+}
+
+// moveToTarget ignores nil, an earlier pin that has a version, one that has left the output index, and every pin during a deferral.
 func (f *follower) moveToTarget(ctx context.Context, pin *headertree.Node) error {
-	if head := f.head.Load(); pin == nil || head.isUsable() && pin.Height() <= head.getBlock().Height() && f.findVersion(pin) != nil {
+	if head := f.head.Load(); pin == nil || f.deferral.expiry != nil || head.isUsable() && pin.Height() <= head.getBlock().Height() && f.findVersion(pin) != nil {
 		return nil
 	}
 	exporter, err := f.config.Outputs.NewExporter(pin)
@@ -55,16 +85,23 @@ func (f *follower) moveToTarget(ctx context.Context, pin *headertree.Node) error
 	} else if err != nil {
 		return err
 	}
-	return f.serveRequest(ctx, versionRequest{pin, exporter, make(chan *version, 1)})
+	return f.serveRequest(ctx, versionRequest{pin: pin, exporter: exporter})
 }
 
 func (f *follower) serveRequest(ctx context.Context, request versionRequest) error {
-	defer request.exporter.Release()
+	releaseExporter := sync.OnceFunc(request.exporter.Release)
+	defer releaseExporter()
 	err := f.moveHead(ctx, request.pin)
 	if f.recordDamage(f.head.Load(), err) || errors.Is(err, errkind.ErrUnavailable) {
-		err = f.buildHead(ctx, request.pin, request.exporter, err)
+		startTime := time.Now()
+		if err = f.buildHead(ctx, request, releaseExporter, err); errors.Is(err, errBuildObsolete) {
+			f.config.Logger.Info("deferring the script index until the pin slows down, or a block needs it", "reason", err)
+			f.deferBuild(time.Since(startTime))
+			f.setSavedBlock(nil)
+			return f.directory.saveLayers(nil)
+		}
 	}
-	if err == nil {
+	if err == nil && request.result != nil {
 		request.result <- f.head.Load()
 	}
 	return err
@@ -98,20 +135,30 @@ func (f *follower) moveHead(ctx context.Context, pin *headertree.Node) error {
 	return nil
 }
 
-// buildHead replaces the head by one layer with the unspent outputs at pin, which is that of exporter.
-func (f *follower) buildHead(ctx context.Context, pin *headertree.Node, exporter *outputindex.Exporter, reason error) error {
-	startTime := time.Now()
+// buildHead replaces the head by one layer with the unspent outputs at request.pin. Unless a query waits for that
+// very pin, it returns errBuildObsolete as soon as the result could not follow the target.
+func (f *follower) buildHead(ctx context.Context, request versionRequest, releaseExporter func(), reason error) error {
+	startTime, pin := time.Now(), request.pin
 	f.config.Logger.Info("building the script index", "pin", pin.Ref(), "reason", reason)
 	f.cancelMerge()
+	f.deferral = deferral{}
+	f.setSavedBlock(pin)
 	f.head.Store(nil)
 	f.versions.Purge()
 	f.derivedVersions.Purge()
 	if err := f.directory.saveLayers(nil); err != nil {
 		return err
 	}
-	pace := newPacer(ctx, f.hasWaiter)
-	runs, err := f.writeSortedRuns(exporter, pace)
-	if err != nil {
+	countLag := func() int { return countSteps(pin, cmp.Or(f.target.Load(), pin)) }
+	pause := newPacer(ctx, func() bool { return f.hasWaiter() || countLag() > f.limits.maxFollowedBlocks/deferralDivisor })
+	pace := func() error {
+		if request.result == nil && countLag() > f.limits.maxFollowedBlocks {
+			return errBuildObsolete
+		}
+		return pause()
+	}
+	runs, err := f.writeSortedRuns(request.exporter, pace)
+	if releaseExporter(); err != nil {
 		return err
 	}
 	base := runs[0]

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"math"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +49,8 @@ type harness struct {
 	index        *Index
 	stopIndex    func()
 	// lacksBodies makes every body unavailable until a request for one.
-	lacksBodies atomic.Bool
-	buildCount  atomic.Int32
+	lacksBodies               atomic.Bool
+	buildCount, deferralCount atomic.Int32
 	// prunedHeight is the height up to which no body is available or expected. loadCount counts the requests for bodies.
 	prunedHeight, loadCount atomic.Uint32
 }
@@ -67,7 +68,8 @@ func newHarness(t testingT, outputDirectory string) *harness {
 		FileSystem: vfs.NewCrashableMem(), Directory: "scripts", SpentWindow: testSpentWindow, Headers: headers, Outputs: outputs,
 		LoadBlock: h.loadBlock, RequestBlock: func(*headertree.Node) { h.lacksBodies.Store(false) },
 		ExpectsBlock: func(height bitcoin.Height) bool { return uint32(height) > h.prunedHeight.Load() },
-		Logger:       slog.New(buildCounter{slog.DiscardHandler, &h.buildCount}),
+		ObserveSave:  func() {},
+		Logger:       slog.New(buildCounter{slog.DiscardHandler, &h.buildCount, &h.deferralCount}),
 	}
 	t.Cleanup(func() {
 		h.stopIndex()
@@ -78,14 +80,16 @@ func newHarness(t testingT, outputDirectory string) *harness {
 
 type buildCounter struct {
 	slog.Handler
-	count *atomic.Int32
+	buildCount, deferralCount *atomic.Int32
 }
 
 func (buildCounter) Enabled(context.Context, slog.Level) bool { return true }
 
 func (c buildCounter) Handle(_ context.Context, record slog.Record) error {
 	if record.Message == "building the script index" {
-		c.count.Add(1)
+		c.buildCount.Add(1)
+	} else if strings.HasPrefix(record.Message, "deferring the script index") {
+		c.deferralCount.Add(1)
 	}
 	return nil
 }

@@ -51,7 +51,9 @@ type Config struct {
 	RequestBlock func(*headertree.Node)
 	// ExpectsBlock reports whether a missing body at a height is one that the node will download.
 	ExpectsBlock func(bitcoin.Height) bool
-	Logger       *slog.Logger
+	// ObserveSave is called when the result of FindResumeHeight may have risen. It does not block.
+	ObserveSave func()
+	Logger      *slog.Logger
 }
 
 // Index is the script index. It is safe for concurrent use.
@@ -63,6 +65,8 @@ type Index struct {
 	// head is the version that the follower extends, or nil. Only the follower stores it.
 	head     atomic.Pointer[version]
 	versions *lru.Cache[chainhash.Hash, *version]
+	// savedBlock is that of the layers on disk, or of the running build, or nil. Only the follower stores it.
+	savedBlock atomic.Pointer[headertree.Node]
 	// derivedVersions has the results of deriveVersion.
 	derivedVersions *lru.Cache[chainhash.Hash, *version]
 	// changeCounts has the number of entries of recently applied blocks, so that deriveVersion refuses a distant pin without work.
@@ -77,7 +81,7 @@ type Index struct {
 	stopped chan struct{}
 }
 
-// versionRequest asks the follower for the version at pin. The follower releases exporter, and sends one result.
+// versionRequest asks the follower for the version at pin. The follower releases exporter, and sends one result unless that channel is nil.
 type versionRequest struct {
 	pin      *headertree.Node
 	exporter *outputindex.Exporter
@@ -101,6 +105,7 @@ func openIndex(config Config, limits limits) (*Index, error) {
 	}
 	if stored != nil {
 		index.publishHead(stored)
+		index.savedBlock.Store(stored.getBlock())
 	}
 	return index, nil
 }
@@ -130,6 +135,26 @@ func (x *Index) GetHeight() bitcoin.Height {
 		return min(head.getBlock().Height(), bitcoin.Height(x.spenders.followedHeight.Load()))
 	}
 	return 0
+}
+
+// FindResumeHeight returns the height above which the index still has to apply the ancestors of pin, now or after a restart.
+// It needs their bodies and outputindex.Index.ListChanges. An index that is too far from pin needs none, because a build is faster.
+func (x *Index) FindResumeHeight(pin *headertree.Node) bitcoin.Height {
+	height, blocks := pin.Height(), []*headertree.Node{x.savedBlock.Load()}
+	if head := x.head.Load(); head.isUsable() {
+		blocks = append(blocks, head.getBlock())
+	}
+	for _, block := range blocks {
+		if block != nil && countSteps(block, pin) <= x.limits.maxFollowedBlocks {
+			height = min(height, headertree.FindFork(block, pin).Height())
+		}
+	}
+	return height
+}
+
+func (x *Index) setSavedBlock(block *headertree.Node) {
+	x.savedBlock.Store(block)
+	x.config.ObserveSave()
 }
 
 func (x *Index) publishHead(head *version) {
@@ -176,12 +201,16 @@ type step struct {
 	sign               int64
 }
 
+func countSteps(source, destination *headertree.Node) int {
+	return int(source.Height() + destination.Height() - 2*headertree.FindFork(source, destination).Height())
+}
+
 // listSteps returns the way from source to destination, or false if it has more than maxCount steps.
 func listSteps(source, destination *headertree.Node, maxCount int) (steps []step, isNear bool) {
-	fork := headertree.FindFork(source, destination)
-	if source.Height()-fork.Height()+destination.Height()-fork.Height() > bitcoin.Height(maxCount) {
+	if countSteps(source, destination) > maxCount {
 		return nil, false
 	}
+	fork := headertree.FindFork(source, destination)
 	for block := source; block.Height() > fork.Height(); block = block.Parent() {
 		steps = append(steps, step{block, block.Parent(), -1})
 	}
