@@ -117,3 +117,15 @@ func TestBacklogThatTheWholeNetworkSharesIsReportedAsExecuting(t *testing.T) {
 		require.Equal(t, pinapi.SyncStatus{State: state, Stage: pinapi.StageExecuting, Done: 1, Total: 2, MissingBranchCount: 1, History: status.History}, status)
 	}
 }
+
+func TestSkipTargetInTheOwnLogNeedsNoPeer(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.ExtendSource(5)
+	target := h.Source.GetHeadPayload()
+	require.NoError(t, h.joiner.config.Payloads.SkipTo(target))
+	fetched, _ := h.joiner.History.FetchSkipTarget(t.Context(), target.Height, target.Hash) // The error concerns the pin's header.
+	require.Equal(t, target, fetched)
+	_, err := h.joiner.History.FetchSkipTarget(t.Context(), target.Height, target.ParentHash)
+	require.Error(t, err)
+}

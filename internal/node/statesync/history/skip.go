@@ -37,6 +37,10 @@ func (k *Keeper) SkipToCertifiedPayload(ctx context.Context, finalizedHeight, ne
 
 // FetchSkipTarget returns the payload with hash, if consensus could verify its child.
 func (k *Keeper) FetchSkipTarget(ctx context.Context, height protocol.Height, hash common.Hash) (*protocol.SealedPayload, error) {
+	// A node that resumes a snapshot has stored the payload, which its peers may have pruned since.
+	if stored, err := k.config.Payloads.GetPayload(height); err == nil && stored.Hash == hash {
+		return stored, k.checkPinHeader(stored.Pin)
+	}
 	payloads, err := k.fetchPayloads(ctx, gaps.Range{First: height, Last: height}, hash)
 	if err != nil {
 		return nil, err

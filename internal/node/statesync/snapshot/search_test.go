@@ -186,3 +186,18 @@ func TestNoSnapshotIsTakenFromRetiredValidators(t *testing.T) {
 		require.ErrorIs(t, err, endscan.ErrEpochEnded)
 	})
 }
+
+func TestSearchSkipsTheSnapshotOfAPrunedBlock(t *testing.T) {
+	runWithFakeClock(t, func(t *testing.T, h *harness) {
+		h.startServers(0, h.servers...)
+		require.EqualValues(t, Interval, h.selectSnapshot(KindIndex).Height)
+		h.ExtendSource(2 * Interval)
+		require.NoError(t, h.Current.Payloads.PrunePayloads(Interval))
+		h.client = h.newClient()
+		start := time.Now()
+		selected, err := h.client.NewSearch(KindIndex, 0).complete(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, 3*Interval, selected.Height)
+		require.Less(t, time.Since(start), refusalTimeout)
+	})
+}

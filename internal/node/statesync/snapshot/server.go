@@ -231,11 +231,16 @@ func (s *Server) serveOffers(from quorum.ValidatorIndex, encoding []byte) ([]byt
 	}
 	var offers []offer
 	for _, held := range s.snapshots {
-		if held.first.Part.getKind() == kind && held.hasQuota(from) {
+		// A download that has begun needs no block, but no other can begin without it.
+		if held.first.Part.getKind() == kind && held.hasQuota(from) && (held.first.Height == request.Height || s.holdsBlock(held.first.Height)) {
 			offers = append(offers, cmp.Or(held.offers[request.Part], offer{ID: snapshotID{Height: held.first.Height, Part: request.Part}}))
 		}
 	}
 	return protocol.MustEncodeRLP(offers), nil
+}
+
+func (s *Server) holdsBlock(height protocol.Height) bool {
+	return s.config.Payloads.ListGaps().CheckStored(height, height) == nil && s.config.Chain.ListGaps().CheckStored(height, height) == nil
 }
 
 // grantLease replaces the lease of peer from, unless it fails. The caller holds the mutex.
