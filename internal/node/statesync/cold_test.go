@@ -171,3 +171,63 @@ func TestBlockOfAnotherHistoryBelowASnapshotStopsTheNode(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, h.joiner.Run(ctx), errkind.ErrIrreplaceable)
 }
+
+// leaveForeignColdPayloads is leaveColdPayloads for one file, whose history differs from that of source from forkHeight on.
+// Each payload acknowledges its parent. The servers lack the payloads up to pruneLimit.
+func (h *harness) leaveForeignColdPayloads(forkHeight, pruneLimit protocol.Height) {
+	server := h.servers[0].config
+	lostLog, err := payloadlog.Open(h.Empty.PayloadFS, "lost", statesynctest.ColdDirectory, server.Network, server.Logger)
+	require.NoError(h.t, err)
+	for range coldstore.FileBlocks + 2*snapshot.Interval {
+		payload, head := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin), h.Source.Chain.Head().Load()
+		if head.Height() > 0 {
+			payload.Acknowledgement = &protocol.CertifiedCheckpoint{Checkpoint: protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}}
+		}
+		sealed := payload.Seal()
+		require.NoError(h.t, server.Payloads.Append(sealed))
+		h.Source.ExecutePayload(sealed)
+		if sealed.Height >= forkHeight {
+			foreign := h.Source.NewPayload(lostLog.Last().Load(), h.Pin)
+			foreign.Timestamp++
+			foreign.Acknowledgement = new(*payload.Acknowledgement)
+			if sealed.Height > forkHeight {
+				foreign.Acknowledgement.BlockHash[0]++
+			}
+			sealed = foreign.Seal()
+		}
+		require.NoError(h.t, lostLog.Append(sealed))
+	}
+	require.NoError(h.t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
+	require.NoError(h.t, lostLog.MovePayloads(h.t.Context(), coldstore.FileBlocks))
+	require.NoError(h.t, lostLog.Close())
+	require.NoError(h.t, server.Payloads.PrunePayloads(pruneLimit))
+}
+
+func TestOnlyTheColdPayloadsBelowAForkAreAdopted(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ forkHeight, pruneLimit, verifiedHeight protocol.Height }{
+		"a gap follows the file":        {300, coldstore.FileBlocks + 10, 299},
+		"peers hold the next payload":   {coldstore.FileBlocks, coldstore.FileBlocks, coldstore.FileBlocks - 2},
+		"peers hold a part of the file": {300, 900, 299},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, 1)
+			h.leaveForeignColdPayloads(test.forkHeight, test.pruneLimit)
+			h.cluster.Start()
+			require.True(t, h.joiner.History.AdoptColdPayloads(t.Context()))
+			require.Equal(t, test.verifiedHeight, h.joiner.config.Payloads.Last().Load().Height)
+
+			for height := range test.verifiedHeight {
+				payload, err := h.joiner.config.Payloads.WaitPayload(t.Context(), height+1)
+				require.NoError(t, err)
+				_, err = h.joiner.config.Chain.Execute(t.Context(), payload)
+				require.NoError(t, err)
+			}
+			expected, err := h.Source.Chain.GetHeader(test.verifiedHeight)
+			require.NoError(t, err)
+			require.Equal(t, expected.Hash(), h.joiner.config.Chain.Head().Load().Hash())
+			require.False(t, h.joiner.History.AdoptColdPayloads(t.Context()))
+		})
+	}
+}

@@ -36,7 +36,7 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.position, guard.advancedAt = position, time.Now()
 	}
 	executedHeight := s.getExecutedHeight()
-	if s.History.ArePeersRetaining(ctx, guard.startHeight, executedHeight) || (!s.History.IsPayloadStored(executedHeight+1) && s.History.PollUnservedHeight(ctx) > executedHeight && !s.History.AdoptColdPayloads()) {
+	if s.History.ArePeersRetaining(ctx, guard.startHeight, executedHeight) || (!s.History.IsPayloadStored(executedHeight+1) && s.History.PollUnservedHeight(ctx) > executedHeight && !s.History.AdoptColdPayloads(ctx)) {
 		guard.refusedSince = time.Time{}
 		return true
 	}

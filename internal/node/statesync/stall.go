@@ -37,11 +37,11 @@ func (s *Syncer) resolveStalls(ctx context.Context) error {
 		if heights.Finalized != lastHeight || heights.Finalized >= heights.Network {
 			lastHeight, deadline = heights.Finalized, time.Now().Add(deliveryTimeout)
 		}
-		if s.isNextPayloadPruned() && !s.History.AdoptColdPayloads() {
+		if s.isNextPayloadPruned() && !s.History.AdoptColdPayloads(ctx) {
 			prunedLog.Do(func() { s.config.Logger.Error("this node cannot catch up", "stage", s.GetStatus().String()) })
 		}
 		if s.measurePayloadWait(&wait) > coldAdoptionTimeout {
-			s.History.AdoptColdPayloads()
+			s.History.AdoptColdPayloads(ctx)
 		}
 		if time.Now().Before(deadline) || s.History.NeedsSkippedPayload() {
 			continue

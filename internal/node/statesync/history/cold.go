@@ -155,35 +155,6 @@ func (k *Keeper) findNextSourceHeight(kind itemKind, failed gaps.Range, reports 
 	return peerHeight
 }
 
-// AdoptColdPayloads extends the log over the cold files that continue it, and reports whether replay can expect the next payload.
-// It is only for payloads that no peer serves, because the files may be of a history that a restore of all validators has discarded.
-func (k *Keeper) AdoptColdPayloads() bool {
-	head, isWaitingForPin := k.config.Chain.Head().Load(), false
-	heights, parentHash := gaps.Range{First: head.Height() + 1, Last: k.GetFinalHeight()}, head.MixDigest()
-	if head.Height() == 0 {
-		parentHash = k.config.Network.Epochs.List()[0].GenesisPayload().Hash
-	}
-	if k.IsPayloadStored(heights.First) {
-		return true
-	}
-	for distance := protocol.Height(1); ; distance *= 2 {
-		payload := k.config.Payloads.FindColdContinuation(parentHash, heights)
-		if payload == nil {
-			return isWaitingForPin
-		}
-		// Consensus needs the header of the last pin, which may be orphaned and forgotten by all peers.
-		if isWaitingForPin = k.checkPinHeader(payload.Pin) != nil; isWaitingForPin || payload.Epoch > k.config.Network.Epoch() {
-			heights.Last = payload.Height - min(payload.Height, distance)
-			continue
-		}
-		k.config.Logger.Info("no validator serves the next payload; replaying those in sync.cold_directory", "last_height", payload.Height)
-		if err := k.config.Payloads.AdoptColdPayloads(heights.First, payload); err != nil {
-			k.config.Logger.Error("cannot use the payloads in sync.cold_directory", "error", err)
-		}
-		return true
-	}
-}
-
 // checkBlocksBelowGaps compares the block below each gap with its hash in the state, because no hash chain links it to the head.
 func (k *Keeper) checkBlocksBelowGaps() error {
 	for _, gap := range k.config.Chain.ListGaps() {

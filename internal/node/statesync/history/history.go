@@ -10,6 +10,8 @@ package history
 import (
 	"context"
 	"log/slog"
+	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +47,7 @@ const maxRequestBytes = 32
 type Checkpoints interface {
 	ObtainCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
 	FetchHighestCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
+	CertifyAncestor(protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error)
 	ListUnprovableBlocks() gaps.Set
 }
 
@@ -96,6 +99,9 @@ type Keeper struct {
 	// recordedLinker starts at hashes in the state, and storedLinker at stored blocks. They share no
 	// result, because the only evidence for a block below a gap may be a certificate of retired keys.
 	recordedLinker, storedLinker ancestorLinker
+	// adoptionMutex guards maxAdoptedHeight, above which the cold files may be of another history.
+	adoptionMutex    sync.Mutex
+	maxAdoptedHeight protocol.Height
 
 	gapReportService            *p2p.Service
 	historyFetcher, nearFetcher *peerfetch.Fetcher
@@ -104,7 +110,7 @@ type Keeper struct {
 
 // NewKeeper registers with config.Mesh, which must not run yet. reportProgress receives the heights of each attempt to backfill.
 func NewKeeper(config *Config, reportProgress func(doneCount, totalCount uint64)) *Keeper {
-	k := &Keeper{config: config, server: newServer(config), reportProgress: reportProgress}
+	k := &Keeper{config: config, server: newServer(config), reportProgress: reportProgress, maxAdoptedHeight: math.MaxUint64}
 	k.recordedLinker, k.storedLinker = newAncestorLinker(k), newAncestorLinker(k)
 	k.orphans = orphanBackfill{
 		config: config, getPruneLimit: k.getPruneLimit, getGivenUpRanges: k.givenUp.Load,

@@ -28,6 +28,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 const (
@@ -108,6 +109,12 @@ func (f Tracker) ObtainCertificate(_ context.Context, heights gaps.Range) (proto
 // FetchHighestCertificate is ObtainCertificate.
 func (f Tracker) FetchHighestCertificate(ctx context.Context, heights gaps.Range) (protocol.CertifiedCheckpoint, error) {
 	return f.ObtainCertificate(ctx, heights)
+}
+
+// CertifyAncestor is ObtainCertificate.
+func (f Tracker) CertifyAncestor(height protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error) {
+	certified, err := f.ObtainCertificate(context.Background(), gaps.Range{First: height, Last: height})
+	return certified, 0, err
 }
 
 // ListUnprovableBlocks returns none.
