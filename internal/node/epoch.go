@@ -182,6 +182,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},
 		IsQuorumAhead:  v.readiness.IsQuorumAhead,
+		IsRestored:     !e.isFollower() && e.quarantine.HasRecord(),
 		RetainedBlocks: v.config.Sync.RetainedBlocks,
 		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)
@@ -191,7 +192,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 func (v *validator) wireProber(e *epoch) error {
 	e.prober = readiness.NewProber(readiness.ProberConfig{
 		Network: e.network, Self: e.self, Identity: e.keys.Identity, Mesh: e.mesh, Monitor: v.readiness,
-		GetTopology: e.collectors.GetTopology, GetFinalized: v.payloads.Last().Load,
+		GetTopology: e.collectors.GetTopology, GetFinalized: v.payloads.Last().Load, GetPayloadHash: v.getExecutedPayloadHash, Logger: v.getLogger("readiness"),
 		WatchVotedHeight: func() (consensus.VotedHeight, <-chan struct{}) { return e.engine.WatchVotedHeight() },
 	})
 	return nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
@@ -199,4 +200,12 @@ func (v *validator) getExecutedHeader(height protocol.Height) (*types.Header, er
 		return nil, err
 	}
 	return header.Header, nil
+}
+
+func (v *validator) getExecutedPayloadHash(height protocol.Height) (common.Hash, error) {
+	header, err := v.getExecutedHeader(height)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return header.MixDigest, nil
 }

@@ -25,14 +25,8 @@ func TestAbsentValidatorThatReturnsWithDiscardedBlocksStopsNoOther(t *testing.T)
 	n.sendTransfer(0)
 	n.waitForBlocks(absent, missedBlockCount)
 	n.Validators[absent].Process.Signal(syscall.SIGSTOP)
+	n.restoreValidators(absent, backupDirectory, "--absent", protocol.FormatValidatorName(absent))
 	for index := range absent {
-		n.killValidator(index, "data", "derived")
-	}
-	for index := range absent {
-		for _, name := range []string{"data", "derived"} {
-			copyFiles(t, backupDirectory+"/"+name, n.getPath(index, name))
-		}
-		runProgram(t, "pinchain", append(n.listRecoverArguments(index, "resume-from-backup"), "--absent", protocol.FormatValidatorName(absent))...)
 		n.startValidator(index)
 	}
 	n.nonce = backupNonce

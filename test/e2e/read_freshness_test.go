@@ -36,7 +36,9 @@ const (
 	staleReadWindow = time.Second
 )
 
-var meshFaults = map[string]func(isActive func() bool) p2p.Hooks{"lose-checkpoint-votes": loseCheckpointVotes, "replay-to-followers": replayToFollowers}
+var meshFaults = map[string]func(isActive func() bool) p2p.Hooks{
+	"lose-checkpoint-votes": loseCheckpointVotes, "replay-to-followers": replayToFollowers, "delay-certificate": delayCertificate,
+}
 
 func init() {
 	if len(os.Args) != 4 || os.Args[1] != faultyNodeCommand {

@@ -53,22 +53,29 @@ func (s *Service) serveEnd(quorum.ValidatorIndex, []byte) ([]byte, error) {
 	return protocol.MustEncodeRLP(&endReply{s.claimsOpenEpoch(), s.findEnd()}), nil
 }
 
-// appendEnd verifies and stores the end of the latest epoch. An end that is valid but cannot be stored also ends Run.
-func (s *Service) appendEnd(end *protocol.EpochEnd) error {
-	return s.config.Network.Epochs.Append(end, func(next *protocol.Network) error {
-		err := s.storeEnd(next)
-		if err != nil {
-			s.reportFailure(fmt.Errorf("store the end of epoch %d: %w", next.Epoch()-1, err))
+// appendEnds verifies and stores consecutive ends. One that is valid but cannot be written also ends Run.
+func (s *Service) appendEnds(ends ...*protocol.EpochEnd) error {
+	for index, end := range ends {
+		if s.conflict.Load().containsEnds(ends[index:]) {
+			return errConflictingEnd
 		}
-		return err
-	})
+		if err := s.config.Network.Epochs.Append(end, func(next *protocol.Network) error { return s.storeEnd(next, ends[index+1:]) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (s *Service) storeEnd(next *protocol.Network) error {
+func (s *Service) storeEnd(next *protocol.Network, laterEnds []*protocol.EpochEnd) error {
 	if err := CheckLog(next, s.config.Finalized.Load()); err != nil {
-		return err
+		s.conflict.Store(newConflict(next, laterEnds, err))
+		return errConflictingEnd
 	}
-	return s.config.Store.WriteEnd(next)
+	err := s.config.Store.WriteEnd(next)
+	if err != nil {
+		s.reportFailure(fmt.Errorf("store the end of epoch %d: %w", next.Epoch()-1, err))
+	}
+	return err
 }
 
 // CheckLog checks that last, the last payload of a node's log, can be in a history whose latest epoch is that of network.
@@ -101,7 +108,7 @@ func (s *Service) assembleEnd(ctx context.Context) {
 	}
 	header, err := s.config.GetHeader(last.Height)
 	if err == nil {
-		err = s.appendEnd(&protocol.EpochEnd{Payload: last.Encoding, Header: protocol.MustEncodeRLP(header), Certificate: certified.Certificate})
+		err = s.appendEnds(&protocol.EpochEnd{Payload: last.Encoding, Header: protocol.MustEncodeRLP(header), Certificate: certified.Certificate})
 	}
 	if err != nil {
 		s.reportFailure(err)
@@ -141,7 +148,7 @@ func (s *Service) waitForEndHint(ctx context.Context) bool {
 func (s *Service) receiveEnd(encoding []byte) error {
 	reply, err := decodeMessage[endReply](encoding)
 	if err == nil && reply.End != nil {
-		err = s.appendEnd(reply.End)
+		err = s.appendEnds(reply.End)
 	}
 	if err == nil && s.findEnd() == nil {
 		return errkind.Unavailablef("the peer lacks the end of epoch %d", s.config.Network.Epoch())

@@ -49,6 +49,8 @@ type Config struct {
 	GetProgress func() (height protocol.Height, isCurrent bool)
 	// IsQuorumAhead reports whether q other validators have executed a block that this node lacks.
 	IsQuorumAhead func() bool
+	// IsRestored is set if an operator has permitted this validator to vote from a backup in this epoch.
+	IsRestored bool
 	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
 	RetainedBlocks uint64
 	// ReportHistory returns the ranges of history that the node holds and lacks.
@@ -87,6 +89,8 @@ type Service struct {
 	probes chan struct{}
 	// failure carries the first error in storing an end.
 	failure chan error
+	// conflict is the latest one, or nil.
+	conflict watch.Value[*conflict]
 }
 
 // New registers with config.Mesh, which must not run yet. previous is the service of an earlier epoch, or nil.
@@ -117,7 +121,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.offerEnds, s.confirmEpochIsOpen, s.confirmOpenEpochAfterProbe} {
+	for _, run := range []func(context.Context){s.assembleEnd, s.fetchEnd, s.discoverEpochs, s.offerEnds, s.confirmEpochIsOpen, s.confirmOpenEpochAfterProbe, s.resolveConflicts} {
 		loops.Go(func() { run(ctx) })
 	}
 	if _, changed := s.config.Network.Epochs.Latest().Watch(); s.findEnd() == nil {

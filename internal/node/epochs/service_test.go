@@ -161,7 +161,7 @@ func TestAnnouncedValidatorFollowsAndLearnsTheEnd(t *testing.T) {
 
 	next := fixture.EndEpoch(t, 5, keys).Network
 	joiner.config.Finalized.Store(next.GetParentPayload())
-	require.NoError(t, services[0].appendEnd(next.PreviousEnd))
+	require.NoError(t, services[0].appendEnds(next.PreviousEnd))
 	require.NoError(t, <-result)
 	waitUntil(t, func() bool { return getLatestEpoch(services[3]) == 1 })
 }

@@ -67,9 +67,10 @@ type Config struct {
 
 // Service ends the quarantines of one epoch, and tells other validators this node's last payload.
 type Service struct {
-	config  Config
-	service *p2p.Service
-	peers   []quorum.ValidatorIndex
+	config    Config
+	service   *p2p.Service
+	peers     []quorum.ValidatorIndex
+	hasRecord bool
 }
 
 // Open quarantines the recorded validators in config.Mesh, which must not run yet.
@@ -87,14 +88,18 @@ func Open(config Config) (*Service, error) {
 		// The text alone is kept, because a repair of the derived data would not help.
 		return nil, fmt.Errorf("%s; repeat `pinchain recover resume-from-backup --absent`, or delete the file if every validator has returned", err.Error())
 	}
+	s.hasRecord = err == nil && record.Epoch == config.Network.Epoch()
 	for _, peer := range record.Peers {
-		if record.Epoch == config.Network.Epoch() && peer != config.Self && int(peer) < len(config.Names) {
+		if s.hasRecord && peer != config.Self && int(peer) < len(config.Names) {
 			s.peers = append(s.peers, peer)
 			config.Mesh.QuarantinePeer(peer)
 		}
 	}
 	return s, nil
 }
+
+// HasRecord reports whether `pinchain recover` has written a Record for the epoch, which may name no validator.
+func (s *Service) HasRecord() bool { return s.hasRecord }
 
 // Run returns once no validator is in quarantine, or when ctx ends.
 func (s *Service) Run(ctx context.Context) error {

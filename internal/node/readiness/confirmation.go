@@ -25,6 +25,13 @@ type Confirmation struct {
 	// IsEpochOpenAt is called with Height once that is certified or fetched. If the epoch has no later block, the
 	// next epoch may have had some, and the Confirmation is void.
 	IsEpochOpenAt func(protocol.Height) bool
+	// MatchesHistory is as in Report.
+	MatchesHistory func() bool
+}
+
+// isValid requires that c.Height is certified or fetched.
+func (c Confirmation) isValid() bool {
+	return c.IsEpochOpenAt(c.Height) && (c.MatchesHistory == nil || c.MatchesHistory())
 }
 
 // confirmations is the state of WaitForConfirmation. Its times only order local events, so a clock that stops does not affect it.
@@ -107,13 +114,13 @@ func (m *Monitor) applyConfirmations(now time.Time) {
 		if !pending.RequestedAt.After(state.confirmedTime.Load()) {
 			return true
 		}
-		if pending.Height <= max(m.certifiedHeight, m.fetchedHeight) && pending.RequestedAt.After(state.fetchedTime.Load()) && pending.IsEpochOpenAt(pending.Height) {
+		if pending.Height <= max(m.certifiedHeight, m.fetchedHeight) && pending.RequestedAt.After(state.fetchedTime.Load()) && pending.isValid() {
 			state.fetchedTime.Store(pending.RequestedAt)
 		}
 		if pending.Height > m.certifiedHeight {
 			return now.Sub(pending.RequestedAt) >= ConfirmationTimeout
 		}
-		if pending.IsEpochOpenAt(pending.Height) {
+		if pending.isValid() {
 			state.confirmedTime.Store(pending.RequestedAt)
 		}
 		return true

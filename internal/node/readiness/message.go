@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxProbeBytes bounds a probeMessage, and also one signedHeight together with one nonce.
-	maxProbeBytes = 128
+	maxProbeBytes = 192
 	// maxRoundFollowers bounds the followers that one round serves, and so the upload of a relay. Others wait for the next round.
 	maxRoundFollowers = 16
 )
@@ -43,21 +43,28 @@ type heightReply struct {
 	RoundID common.Hash
 	// VotedHeight covers the sender's finalize votes, and ShownHeight the blocks that it has shown to clients.
 	VotedHeight, ShownHeight protocol.Height
+	// LastPayload is the last one in the sender's log. It is zero without Signature.
+	LastPayload payloadRef
 	// Signature is empty, or that of signedHeight.
 	Signature []byte
 	// IsLagging asks the receiver not to select the sender as its relay.
 	IsLagging bool
 }
 
+func (r *heightReply) extractSignedHeight(signer quorum.ValidatorIndex) signedHeight {
+	return signedHeight{Signer: signer, VotedHeight: r.VotedHeight, LastPayload: r.LastPayload, Signature: r.Signature}
+}
+
 // signedHeight is a reply that a third node can verify. Signature is by the identity key of Signer, over encodeStatement.
 type signedHeight struct {
 	Signer      quorum.ValidatorIndex
 	VotedHeight protocol.Height
+	LastPayload payloadRef
 	Signature   []byte
 }
 
-func encodeStatement(network *protocol.Network, roundID common.Hash, votedHeight protocol.Height) []byte {
-	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, votedHeight})
+func (s signedHeight) encodeStatement(network *protocol.Network, roundID common.Hash) []byte {
+	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, s.VotedHeight, s.LastPayload})
 }
 
 // heightVerifier checks signed heights. Unlike crypto/ed25519, its library checks a batch, at a quarter of the cost. Single and
@@ -77,7 +84,7 @@ func (v heightVerifier) getKey(signer quorum.ValidatorIndex) ed25519.PublicKey {
 
 // isReplyValid requires that the signer of reply is a validator.
 func (v heightVerifier) isReplyValid(reply signedHeight, roundID common.Hash) bool {
-	return v.keys.Verify(v.getKey(reply.Signer), encodeStatement(v.network, roundID, reply.VotedHeight), reply.Signature)
+	return v.keys.Verify(v.getKey(reply.Signer), reply.encodeStatement(v.network, roundID), reply.Signature)
 }
 
 // heightProof is the message on p2p.ChannelHeightProof, in RLP: a relay's answer to each of Nonces.
@@ -104,7 +111,7 @@ func (v heightVerifier) verifyProof(p *heightProof) (votedHeight protocol.Height
 		if index > 0 && reply.Signer <= p.Replies[index-1].Signer {
 			return 0, errkind.Invalidf("height proof has signer %d after signer %d, expected ascending order", reply.Signer, p.Replies[index-1].Signer)
 		}
-		v.keys.Add(batch, v.getKey(reply.Signer), encodeStatement(v.network, roundID, reply.VotedHeight), reply.Signature)
+		v.keys.Add(batch, v.getKey(reply.Signer), reply.encodeStatement(v.network, roundID), reply.Signature)
 		votedHeight = max(votedHeight, reply.VotedHeight)
 	}
 	if !batch.VerifyBatchOnly(nil) {

@@ -2,11 +2,13 @@ package readiness
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -45,8 +47,9 @@ func newProbingNode(t testing.TB, config p2p.Config, startHeight protocol.Height
 	require.NoError(t, err)
 	n.Prober = NewProber(ProberConfig{
 		Network: config.Network, Self: config.Self, Identity: config.Identity, Mesh: mesh, Monitor: n.Monitor,
-		WatchVotedHeight: n.voted.Watch, GetFinalized: n.finalized.Load,
-		GetTopology: func() collectors.Topology { return collectors.Topology{NearPeers: mesh.ListConnectedPeers()} },
+		WatchVotedHeight: n.voted.Watch, GetFinalized: n.finalized.Load, Logger: slog.New(slog.DiscardHandler),
+		GetPayloadHash: func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil },
+		GetTopology:    func() collectors.Topology { return collectors.Topology{NearPeers: mesh.ListConnectedPeers()} },
 	})
 	return n
 }

@@ -3,6 +3,7 @@ package readiness
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,9 @@ type ProberConfig struct {
 	GetTopology func() collectors.Topology
 	// GetFinalized returns the last payload of the log.
 	GetFinalized func() *protocol.SealedPayload
+	// GetPayloadHash returns the hash of the payload of an executed block.
+	GetPayloadHash func(protocol.Height) (common.Hash, error)
+	Logger         *slog.Logger
 }
 
 // Prober runs the rounds of one epoch, and answers those of its peers. A round asks the validators for their heights, and
@@ -50,7 +54,8 @@ type Prober struct {
 	// isPeerLagging has the field IsLagging of each validator's last reply, and of this node's own.
 	isPeerLagging []atomic.Bool
 	// nonceArrivals has an element if relayQueue may have grown.
-	nonceArrivals chan struct{}
+	nonceArrivals  chan struct{}
+	historyWarning rate.Sometimes
 
 	mutex sync.Mutex
 	// rounds is in the order of their start.
@@ -63,6 +68,8 @@ type Prober struct {
 
 type round struct {
 	startTime time.Time
+	// finalizedHeight is this node's at startTime.
+	finalizedHeight protocol.Height
 	// nonces starts with this node's own. The others are those of requesters.
 	nonces []nonce
 	// relay is ProberConfig.Self in a direct round.
@@ -93,7 +100,7 @@ func NewProber(config ProberConfig) *Prober {
 	p := &Prober{
 		config: config, verifier: newHeightVerifier(config.Network), nonceArrivals: make(chan struct{}, 1), upstreamIndex: int(newNonce()[0]),
 		directLimiter: newLimiter(directRate), relayedLimiter: newLimiter(relayedRoundsPerSecond),
-		isPeerLagging: make([]atomic.Bool, len(config.Network.Validators)),
+		isPeerLagging: make([]atomic.Bool, len(config.Network.Validators)), historyWarning: rate.Sometimes{Interval: time.Minute},
 	}
 	for range config.Network.Validators {
 		p.requestLimiters = append(p.requestLimiters, newLimiter(2*(directRate+int(time.Second/tickInterval))))
@@ -122,7 +129,7 @@ func (p *Prober) isValidator(index quorum.ValidatorIndex) bool {
 
 // openRound requires the mutex.
 func (p *Prober) openRound(relay quorum.ValidatorIndex) *round {
-	r := &round{startTime: p.config.Monitor.config.Now(), nonces: []nonce{newNonce()}, relay: relay}
+	r := &round{startTime: p.config.Monitor.config.Now(), finalizedHeight: p.config.GetFinalized().Height, nonces: []nonce{newNonce()}, relay: relay}
 	p.rounds = append(p.rounds[max(0, len(p.rounds)-maxOpenRounds):], r)
 	return r
 }
@@ -159,7 +166,9 @@ func (p *Prober) buildReply(request *heightRequest) *heightReply {
 	}
 	reply := &heightReply{RoundID: request.RoundID, VotedHeight: voted.Height, ShownHeight: p.getShownHeight(), IsLagging: monitor.IsLagging()}
 	if request.NeedsSignature {
-		reply.Signature = ed25519.Sign(p.config.Identity, encodeStatement(p.config.Network, reply.RoundID, reply.VotedHeight))
+		last := p.config.GetFinalized()
+		reply.LastPayload = payloadRef{last.Height, last.Hash}
+		reply.Signature = ed25519.Sign(p.config.Identity, reply.extractSignedHeight(p.config.Self).encodeStatement(p.config.Network, reply.RoundID))
 	}
 	return reply
 }
@@ -197,7 +206,7 @@ func (p *Prober) recordReply(from quorum.ValidatorIndex, reply *heightReply) {
 	needsSignature := len(r.requesters) > 0
 	p.mutex.Unlock()
 	if needsSignature {
-		p.recordSignedHeight(r, signedHeight{from, reply.VotedHeight, reply.Signature})
+		p.recordSignedHeight(r, reply.extractSignedHeight(from))
 	}
 }
 
@@ -225,10 +234,10 @@ func (p *Prober) countReply(r *round, from quorum.ValidatorIndex, reply *heightR
 	}
 	// A confirmed request checks the lease, so that is renewed first.
 	if shownIndex <= quorumIndex {
-		p.reportLeaseHeight(r, r.shownHeights[quorumIndex])
+		p.reportLeaseHeight(r, r.shownHeights[quorumIndex], nil)
 	}
 	if votedIndex <= quorumIndex {
-		p.reportVotedHeight(r, r.votedHeights[quorumIndex])
+		p.reportVotedHeight(r, r.votedHeights[quorumIndex], nil)
 	}
 	if r.isPeriodic {
 		monitor.probedHeight.Store(uint64(r.shownHeights[replyCount-set.WeakQuorum()]))
@@ -245,15 +254,15 @@ func insertHeight(heights []protocol.Height, height protocol.Height) (_ []protoc
 	return slices.Insert(heights, index, height), index
 }
 
-func (p *Prober) reportLeaseHeight(r *round, height protocol.Height) {
+func (p *Prober) reportLeaseHeight(r *round, height protocol.Height, matchesHistory func() bool) {
 	monitor := p.config.Monitor
-	monitor.RecordReport(Report{Height: max(height, p.getShownHeight()), RequestedAt: r.startTime, ReceivedAt: monitor.config.Now()})
+	monitor.RecordReport(Report{Height: max(height, p.getShownHeight()), RequestedAt: r.startTime, ReceivedAt: monitor.config.Now(), MatchesHistory: matchesHistory})
 }
 
 // reportVotedHeight takes a height that no reply of a quorum exceeds. It requires the mutex.
-func (p *Prober) reportVotedHeight(r *round, height protocol.Height) {
+func (p *Prober) reportVotedHeight(r *round, height protocol.Height, matchesHistory func() bool) {
 	r.votedHeight, r.hasQuorum = height, true
-	p.config.Monitor.RecordConfirmation(Confirmation{Height: height, RequestedAt: r.startTime, IsEpochOpenAt: p.isEpochOpenAt})
+	p.config.Monitor.RecordConfirmation(Confirmation{Height: height, RequestedAt: r.startTime, IsEpochOpenAt: p.isEpochOpenAt, MatchesHistory: matchesHistory})
 }
 
 // isEpochOpenAt reports whether the epoch has a block above height, which must be finalized.

@@ -57,6 +57,8 @@ type Config struct {
 type Report struct {
 	Height                  protocol.Height
 	RequestedAt, ReceivedAt time.Time
+	// MatchesHistory, unless nil, is called once Height is certified. If the quorum has another history than the node, the Report is void.
+	MatchesHistory func() bool
 }
 
 // Monitor is safe for concurrent use. Only the Prober, the checkpoint tracker and the consensus engine call its Record methods.
@@ -248,6 +250,9 @@ func (m *Monitor) renewLease(now time.Time) {
 	m.unreached = slices.DeleteFunc(m.unreached, func(pending Report) bool {
 		if pending.Height > m.certifiedHeight {
 			return m.isExpired(pending.RequestedAt, now)
+		}
+		if pending.MatchesHistory != nil && !pending.MatchesHistory() {
+			return true
 		}
 		if m.isExpired(m.reachedRequestTime, now) {
 			m.steadySince = now

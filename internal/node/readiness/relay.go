@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
@@ -163,8 +164,12 @@ func (p *Prober) receiveProof(from quorum.ValidatorIndex, encoding []byte) {
 		p.proofChannel.ReportInvalid(from, err)
 		return
 	}
+	var matchesHistory func() bool
+	if !p.isValidator(p.config.Self) { // A validator compares its blocks with live votes.
+		matchesHistory = sync.OnceValue(func() bool { return p.matchesHistory(r, &proof, votedHeight) })
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.reportLeaseHeight(r, votedHeight)
-	p.reportVotedHeight(r, votedHeight)
+	p.reportLeaseHeight(r, votedHeight, matchesHistory)
+	p.reportVotedHeight(r, votedHeight, matchesHistory)
 }

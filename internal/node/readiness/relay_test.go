@@ -22,7 +22,12 @@ import (
 )
 
 func signHeight(fixture *protocoltest.Fixture, signer quorum.ValidatorIndex, nonces []nonce, height protocol.Height) signedHeight {
-	return signedHeight{signer, height, ed25519.Sign(fixture.Keys[signer].Identity, encodeStatement(fixture.Network, computeRoundID(nonces), height))}
+	return signReply(fixture, nonces, signedHeight{Signer: signer, VotedHeight: height})
+}
+
+func signReply(fixture *protocoltest.Fixture, nonces []nonce, reply signedHeight) signedHeight {
+	reply.Signature = ed25519.Sign(fixture.Keys[reply.Signer].Identity, reply.encodeStatement(fixture.Network, computeRoundID(nonces)))
+	return reply
 }
 
 // signProof returns the proof in which the first q validators have height.
@@ -52,6 +57,7 @@ func TestFollowerAcceptsOnlyAFreshProofOfAQuorum(t *testing.T) {
 		"other signer":    func(p *heightProof) { p.Replies[2].Signer = 3 },
 		"no signature":    func(p *heightProof) { p.Replies[1].Signature = nil },
 		"lowered height":  func(p *heightProof) { p.Replies[1].VotedHeight = 0 },
+		"other payload":   func(p *heightProof) { p.Replies[1].LastPayload.Height++ },
 		"other epoch":     func(p *heightProof) { *p = *signProof(fixture.EndEpoch(t, 9, fixture.Keys), 1, p.Nonces...) },
 		"unreached reply": func(p *heightProof) { p.Replies[0] = signHeight(fixture, 0, p.Nonces, 2) },
 	} {

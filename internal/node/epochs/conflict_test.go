@@ -1,0 +1,72 @@
+package epochs
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+)
+
+// newRestoredService returns a validator that does not answer yet, and has finalized another payload at height 5.
+func newRestoredService(t *testing.T, fixture *protocoltest.Fixture, index int, addresses []string) *Service {
+	return newService(t, fixture.Network, nil, fixture.Keys[index], index, addresses, func(config *Config) {
+		config.IsRestored, config.GetProgress = true, func() (protocol.Height, bool) { return 5, false }
+		config.Finalized.Store((&protocol.Payload{PayloadHeader: protocol.PayloadHeader{Height: 5}}).Seal())
+	})
+}
+
+// Three of four validators are restored. The ends arrive before the first has a peer.
+func TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun(t *testing.T) {
+	first, otherKeys := protocoltest.NewFixture(t, 4), protocoltest.DeriveKeys(10, 3)
+	sameSet, grownSet := first.EndEpoch(t, 5, first.Keys), first.EndEpoch(t, 5, append(otherKeys[:3:3], first.Keys...))
+	for name, test := range map[string]struct {
+		epochs    []*protocoltest.Fixture
+		isIgnored bool
+	}{
+		"same validators":          {[]*protocoltest.Fixture{sameSet}, true},
+		"three added":              {[]*protocoltest.Fixture{grownSet}, true},
+		"one of four is restored":  {[]*protocoltest.Fixture{first.EndEpoch(t, 5, append(otherKeys[:3:3], first.Keys[0]))}, false},
+		"replaced by a second end": {[]*protocoltest.Fixture{sameSet, sameSet.EndEpoch(t, 9, otherKeys)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addresses := reserveAddresses(t, 4)
+			restored := newRestoredService(t, first, 0, addresses)
+			warnings := make(warningWriter, 1)
+			restored.config.Logger = warnings.newLogger()
+			result := startService(t, restored)
+			var ends []*protocol.EpochEnd
+			for _, epoch := range test.epochs {
+				ends = append(ends, epoch.Network.PreviousEnd)
+				require.ErrorIs(t, restored.appendEnds(ends...), errConflictingEnd)
+			}
+			for index := 1; index < 3; index++ {
+				startService(t, newRestoredService(t, first, index, addresses))
+			}
+			select {
+			case err := <-result:
+				require.ErrorIs(t, err, errkind.ErrIrreplaceable)
+				require.False(t, test.isIgnored, err)
+			case warning := <-warnings:
+				require.Contains(t, warning, "ignoring a change")
+				require.True(t, test.isIgnored)
+			}
+			require.Zero(t, getLatestEpoch(restored))
+		})
+	}
+}
+
+type warningWriter chan string
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	w <- string(line)
+	return len(line), nil
+}
+
+func (w warningWriter) newLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{Level: slog.LevelWarn}))
+}

@@ -1,0 +1,24 @@
+# The proof of a discarded change stopped all restored validators
+
+**Found by** an independent model tester.
+
+**Symptom.** A node that had kept `key.json.epochs/` returned after a restore of the whole network. Every validator exited with `two histories`, and again after each restart.
+
+**Cause.** A valid end that contradicts a node's blocks was always fatal. That is right if the operators restored a network that still runs elsewhere, and the node did not try to tell the two cases apart.
+
+**Fix.** Its links tell them apart, because a handshake proves the peer's key and epoch. The node ignores the end if a quorum of its own epoch is connected, and includes more than n-q validators of the last offered epoch.
+An honest validator never returns from a later epoch, so that epoch has then lost more than f validators and has no quorum. Otherwise the node exits as before.
+A restored validator postpones the decision until a quorum is connected, because it can neither finalize nor answer before.
+
+| Rejected | Why |
+|---|---|
+| Ignore every such end after `resume-from-backup` | A founder that was restored by mistake would run a second history beside the true one, although it has seen the proof. |
+| Exit only if the later epoch answers a challenge | A true network that is stalled or cut off gives no answer either. |
+| Refuse clients instead of exiting | The validators would still anchor the false history. |
+
+**Remaining.** The validators still exit if the discarded change replaced so many of them that its epoch can run without the restored ones. So does a follower with fewer than q upstreams that asks the returning node for ends.
+A node that has no block after the restore adopts the end, like a newer backup.
+
+**Cost.** None without such an end. A repeated offer costs no signature check.
+
+**Tests.** `TestDiscardedChangeStopsNoRestoredValidator` runs real processes, which exited without the fix. `TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun` has both outcomes.
