@@ -80,6 +80,13 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 	}
 	config.HasCompleteLog, config.Recovery, config.Continuity = parts.Changes.HasCompleteLog(), parts.Readiness, parts.Config.LocateContinuity(parts.Keys)
 	config.PayloadCatalog, config.ValidatorNames = parts.PayloadCatalog, parts.ValidatorNames
+	config.ObserveFinalized = func(encoding []byte) {
+		if payload := parts.Chain.FindSpeculatedPayload(encoding); payload != nil {
+			if block := parts.Chain.FindSpeculatedBlock(payload.Hash); block != nil {
+				parts.Checkpoints.VoteBeforeStoring(payload, block.Hash())
+			}
+		}
+	}
 	if parts.IsFirstEngine && parts.Network.Epoch() > 0 {
 		config.PreviousDirectory = parts.Config.getConsensusDirectory(parts.Network.Epoch() - 1)
 	}

@@ -117,6 +117,20 @@ func TestBlockIsShownOnlyWithVotesAndOwnResult(t *testing.T) {
 	require.NoError(t, set.VerifyCertificate(certified.Statement(), certified.Certificate, set.Quorum()))
 }
 
+func TestVotesBeforeStoringCertifyABlockThatIsShownOnlyOnceItIsStored(t *testing.T) {
+	fixture, cluster, validators := startValidators(t)
+	payload := fixture.Network.GenesisPayload().NewChild(1).Seal()
+	header, _ := validators[0].getHeader(1)
+	validators[0].VoteBeforeStoring(payload, header.Hash())
+	validators[1].VoteBeforeStoring(payload, header.Hash())
+	cluster.Start()
+
+	waitForHeight(t, validators[0].NetworkCertified(), 1)
+	require.Zero(t, validators[0].Certified().Load().Height)
+	validators[0].executed.Store(1)
+	require.Equal(t, header.Hash(), waitForHeight(t, validators[0].Certified(), 1).BlockHash)
+}
+
 func executeOnAll(t *testing.T, validators []*validator, height protocol.Height) {
 	for _, v := range validators {
 		v.executed.Store(height)

@@ -50,7 +50,9 @@ func TestSpeculationRunsOnSpeculativeAndQueuedParentsAndIsReused(t *testing.T) {
 		<-executions
 	}
 	require.EqualValues(t, 1, replica.Chain.Head().Load().Height())
+	require.Nil(t, replica.Chain.FindSpeculatedPayload(payloads[1].Encoding))
 	for _, payload := range payloads[2:] {
+		require.Same(t, payload, replica.Chain.FindSpeculatedPayload(payload.Encoding))
 		requireEqualBlocks(t, h.ExecutePayload(payload), replica.ExecutePayload(payload))
 	}
 	require.Empty(t, executions)

@@ -1,12 +1,30 @@
 package execution
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"bytes"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/pinchain/pinchain/internal/protocol"
+)
 
 // FindSpeculatedBlock returns the result of Speculate for the payload with payloadHash, or nil if there is
 // none yet. The block may never be finalized.
 func (c *Chain) FindSpeculatedBlock(payloadHash common.Hash) *Block {
 	if block := c.findSpeculationResult(payloadHash); block != nil {
 		return block.Block
+	}
+	return nil
+}
+
+// FindSpeculatedPayload returns the argument of Speculate that has encoding, or nil. It hashes nothing.
+func (c *Chain) FindSpeculatedPayload(encoding []byte) *protocol.SealedPayload {
+	c.speculator.mutex.Lock()
+	defer c.speculator.mutex.Unlock()
+	for _, speculation := range c.speculator.byPayloadHash {
+		if bytes.Equal(speculation.payload.Encoding, encoding) {
+			return speculation.payload
+		}
 	}
 	return nil
 }

@@ -51,7 +51,9 @@ type Config struct {
 	IsUnfitToLead func() bool
 	// ObserveLeaderChange is called after the term or the result of NextLeaders has changed. It must not block.
 	ObserveLeaderChange func()
-	Logger              *slog.Logger
+	// ObserveFinalized receives the first payload of each delivery, before the disk syncs. It must not block.
+	ObserveFinalized func(payload []byte)
+	Logger           *slog.Logger
 }
 
 // RecoveryObserver learns whether the node's disk can be trusted. Its methods must not block.

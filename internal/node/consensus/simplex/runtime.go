@@ -227,6 +227,7 @@ func (r *runtime) callApplication(ctx context.Context, call Effect) error {
 
 // deliverSegment also delivers the queued segments, so that the number of syncs does not grow with the backlog.
 func (r *runtime) deliverSegment(ctx context.Context, first *Segment) error {
+	r.config.ObserveFinalized(first.Payloads[0])
 	segments, payloads := []*Segment{first}, slices.Clone(first.Payloads)
 	for len(r.deliveries) > 0 {
 		next := <-r.deliveries

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -25,4 +26,21 @@ func TestQueuedSegmentsAreDeliveredInOneCall(t *testing.T) {
 	require.Len(t, chain.delivered.Load(), maxDeliveries)
 	require.Len(t, r.completions, maxDeliveries)
 	require.Equal(t, 1, deliveryCount)
+}
+
+func TestFinalizedPayloadIsObservedBeforeItsSyncs(t *testing.T) {
+	c := newTestCluster(t, 4)
+	engine, chain := c.openEngine(0), c.validators[0].chain
+	defer engine.Close()
+	payload, err := chain.BuildPayload(t.Context(), nil)
+	require.NoError(t, err)
+	var observed []byte
+	engine.config.ObserveFinalized = func(finalized []byte) {
+		observed = finalized
+		_, err := engine.store.readArchiveEntry(1)
+		require.ErrorIs(t, err, errkind.ErrUnavailable)
+	}
+	segment := &Segment{Headers: []Header{{}}, Payloads: [][]byte{payload}, Finalization: newHarness(t, 4).buildSegment(1).Finalization}
+	require.NoError(t, newRuntime(engine).deliverSegment(t.Context(), segment))
+	require.Equal(t, payload, observed)
 }
