@@ -59,7 +59,7 @@ func (m *Mesh) acceptLinks(ctx context.Context, listener net.Listener) {
 		m.goroutines.Go(func() {
 			keepSocket := context.AfterFunc(handshakeCtx, func() { _ = socket.Close() })
 			inbound := newInboundConn(socket)
-			connection := tls.Server(timeoutConn{inbound, m.linkTimeout}, m.trackPublicRequest(handshakeCtx, tlsConfig))
+			connection := tls.Server(&socketConn{Conn: inbound, timeout: m.linkTimeout}, m.trackPublicRequest(handshakeCtx, tlsConfig))
 			defer cancel()
 			if connection.HandshakeContext(handshakeCtx) == nil && connection.ConnectionState().NegotiatedProtocol == m.authenticator.publicProtocolName {
 				inbound.reader = socket
@@ -157,7 +157,7 @@ func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane l
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	keepSocket := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := tls.Client(timeoutConn{socket, m.linkTimeout}, m.authenticator.newTLSConfig(
+	connection := tls.Client(&socketConn{Conn: socket, timeout: m.linkTimeout}, m.authenticator.newTLSConfig(
 		[]string{m.authenticator.protocolNames[lane]}, func(actual quorum.ValidatorIndex) bool { return actual == index }))
 	// A TLS 1.3 client finishes before the server has checked it; the first keepalive confirms that.
 	header, err := readFrameHeader(connection)
@@ -171,25 +171,4 @@ func (m *Mesh) dialPeer(ctx context.Context, index quorum.ValidatorIndex, lane l
 		return nil, ctx.Err()
 	}
 	return connection, nil
-}
-
-// timeoutConn fails any single read or write that takes longer than timeout. TLS writes one
-// record at a time, so a large message needs only steady progress.
-type timeoutConn struct {
-	net.Conn
-	timeout time.Duration
-}
-
-func (c timeoutConn) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Read(buffer)
-}
-
-func (c timeoutConn) Write(buffer []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil {
-		return 0, err
-	}
-	return c.Conn.Write(buffer)
 }

@@ -99,7 +99,7 @@ func (l *link) sendKeepalives() {
 	}
 }
 
-// writeFrames coalesces frames into as few TLS records as possible.
+// writeFrames coalesces frames into as few TLS records and system calls as possible.
 func (l *link) writeFrames(frames []frame) {
 	if l.handover.isWritten() {
 		return
@@ -108,19 +108,33 @@ func (l *link) writeFrames(frames []frame) {
 	if lastIndex >= 0 {
 		frames = frames[:lastIndex+1]
 	}
-	writer := l.mesh.writeBuffers.Get().(*bufio.Writer)
-	defer l.mesh.writeBuffers.Put(writer)
-	writer.Reset(l.stream)
+	byteCount := 0
 	for _, f := range frames {
-		if writeFrame(writer, f) != nil {
-			break // Flush returns the same error.
-		}
+		byteCount += frameHeaderBytes + len(f.body)
 	}
-	if err := writer.Flush(); err != nil {
+	var err error
+	if byteCount > writeBufferBytes && l.connection != nil {
+		err = l.connection.NetConn().(*socketConn).coalesceWrites(func() error { return l.writeRecords(frames) })
+	} else {
+		err = l.writeRecords(frames)
+	}
+	if err != nil {
 		l.close(err)
 	} else if lastIndex >= 0 {
 		close(l.handover.written)
 	}
+}
+
+func (l *link) writeRecords(frames []frame) error {
+	writer := l.mesh.writeBuffers.Get().(*bufio.Writer)
+	defer l.mesh.writeBuffers.Put(writer)
+	writer.Reset(l.stream)
+	for _, f := range frames {
+		if err := writeFrame(writer, f); err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
 }
 
 func (l *link) readFrames() error {
