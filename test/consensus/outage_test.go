@@ -7,10 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/simulation"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
-// Terms that finalize nothing raise the timeout to 16 s, and the first leader after the outage can use all of it.
+// Terms that finalize nothing raise the timeout to 16 s, and a leader that then finalizes a block must not be able to use all of it.
 func TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds(t *testing.T) {
 	t.Parallel()
 	delay := time.Millisecond
@@ -23,6 +22,5 @@ func TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds(t *testing.T) {
 	}
 	s.SetLie(s.GetLeaders().Leaders[0], simulation.WithholdPayload)
 	gap := measureWindow(t, s, "onset", 20*time.Second).MaxBlockGap
-	require.Less(t, gap, 17*time.Second)
-	knownbug.ExpectFailure(t, "block gap", func(t testing.TB) { require.Less(t, gap, 10*time.Second, "block gap") })
+	require.Less(t, gap, 10*time.Second, "block gap")
 }

@@ -241,6 +241,14 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 	}
 }
 
+// RecordBlockLatency takes the time from the arrival of a proposal to its finalization. One fast block shows that an outage has ended.
+// A faulty leader can fake that only for validators outside the block's quorum, which are too few to end a term.
+func (m *Monitor) RecordBlockLatency(latency time.Duration) {
+	if latency < m.GetBaseTimeout() {
+		m.doublingCount = min(m.doublingCount, maxLiveDoublings)
+	}
+}
+
 // IsPlannedEndNear reports whether a proposal at now is among the last two of a term of TermDuration.
 func (m *Monitor) IsPlannedEndNear(now time.Duration) bool {
 	return m.term.hasNotarized && now-m.term.firstNotarizedAt >= m.TermDuration-2*m.BlockInterval

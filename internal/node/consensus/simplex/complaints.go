@@ -46,8 +46,10 @@ func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount in
 	if certificate.View.Term() != l.monitoredTerm || !certificate.Kind.isForBlock() {
 		return
 	}
-	if m.findCandidate(certificate.BlockRef) == nil {
+	if c := m.findCandidate(certificate.BlockRef); c == nil {
 		l.monitor.RecordProposal(m.now)
+	} else if certificate.Kind == Finalize {
+		l.monitor.RecordBlockLatency(m.now - c.receivedAt)
 	}
 	m.checkSupportedBlock(certificate.BlockRef)
 	if l.monitor.RecordNotarization(m.now); certificate.Kind == Finalize {

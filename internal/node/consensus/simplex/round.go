@@ -30,7 +30,8 @@ type round struct {
 // candidate is a proposal with a verified leader signature.
 type candidate struct {
 	SignedHeader
-	ref BlockRef
+	ref        BlockRef
+	receivedAt time.Duration
 	// assembler is nil once the payload is known or has proved undecodable.
 	assembler *dispersal.Assembler
 	block     *Block
