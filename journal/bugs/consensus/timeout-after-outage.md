@@ -1,0 +1,13 @@
+# After an outage, one faulty leader stopped blocks for 16 s
+
+**Found by** a simulation written with the fix of [a partly connected leader](paused-leaders-raise-timeout.md).
+
+**Symptom and cause.** Terms that finalize nothing raise the timeout to 16 s. It halved only after 4 s of blocks, so the first leader after an outage could finalize a few blocks and then withhold its payloads for all of it. The promise is 10 s.
+
+**Fix.** A block that is finalized within the base timeout of its proposal lowers the timeout to at most 8 s. A faulty leader can make a slow block look fast by showing it late, but only to validators outside the block's quorum, which cannot end a term.
+
+**Result.** The simulated gap fell from 16 to 8.1 s. `TestBlocksContinueOnSlowLinksBesideFalseComplaints` still passes with message delays of 3 s.
+
+**Still open.** If the first leader after the outage finalizes no block at all, the validators cannot tell that from the outage, and wait up to 16 s.
+
+**Test.** `TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds`, which was an expected failure.
