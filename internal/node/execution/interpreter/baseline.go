@@ -13,8 +13,6 @@ func (f *frame) runUntilJump() error {
 		f.translator.addCredit(initialGas - f.gas)
 		switch simpleCase := shapes[opcode].simpleCase; {
 		case err != nil:
-		case simpleCase == casePush:
-			f.programCounter += f.program.loadImmediate(f.pushWord(), opcode, f.programCounter)
 		case simpleCase == caseJump || simpleCase == caseJumpi:
 			target := f.popWord()
 			if simpleCase == caseJumpi {
@@ -41,66 +39,48 @@ func (f *frame) checkJump(target *uint256.Int) error {
 	return nil
 }
 
-// runSimpleInstructions runs instructions that need no function call, so that its variables stay in registers. It returns
+// runSimpleInstructions runs instructions that need neither the meter nor the state, with its variables in registers. It returns
 // the first other opcode, after checking the stack, charging its constant gas and advancing the program counter.
 func (f *frame) runSimpleInstructions() (vm.OpCode, error) {
-	code, prices := f.program.code, f.prices
-	programCounter, height, gas := f.programCounter, f.height, f.gas
-	for {
-		opcode := vm.STOP
-		if programCounter < uint(len(code)) {
-			opcode = vm.OpCode(code[programCounter])
+	code, table := f.program.paddedCode, &f.instructions
+	nextOffset, height, budget := f.programCounter, f.height, newCostLimit(f.gas)
+	for next := table.instructions[code.getOpcode(nextOffset)]; ; {
+		current := next
+		if height-current.getMinHeight() > current.getHeightRange() {
+			return current.getOpcode(), stackError{current.getOpcode(), uint16(height)}
 		}
-		shape, price := &shapes[opcode], &prices[opcode]
-		if height-uint(shape.minHeight) > uint(shape.heightRange) {
-			return opcode, stackError{opcode, uint16(height)}
+		if budget -= table.costs[current.getOpcode()]; budget < 0 {
+			return current.getOpcode(), vm.ErrOutOfGas
 		}
-		if gas < uint64(price.Gas) {
-			return opcode, vm.ErrOutOfGas
-		}
-		programCounter, gas = programCounter+1, gas-uint64(price.Gas)
-		f.discount += uint64(price.Discount)
-		switch shape.simpleCase {
+		// These loads overlap the recovery from a mispredicted dispatch, which then delays the next dispatch less.
+		nextOffset += current.getLength()
+		next = table.instructions[code.getOpcode(nextOffset)]
+		switch current.getCase() {
 		case caseJumpdest:
 			continue
 		case casePop:
 			height--
 			continue
-		case casePush0:
-			setUint(f.getWord(height), 0)
+		case casePush: // Masking the word that ends with the operand needs no branch on its length.
+			top := f.getWord(height)
+			loadWord(top, code.getWordBefore(nextOffset))
+			top.And(top, &immediateMasks[current.getLength()-1])
 			height++
 			continue
-		case casePush1:
-			if programCounter < uint(len(code)) { // Otherwise no instruction follows, and the value does not matter.
-				setUint(f.getWord(height), uint64(code[programCounter]))
-			}
-			programCounter, height = programCounter+1, height+1
-			continue
-		case casePush2:
-			if programCounter+1 < uint(len(code)) {
-				setUint(f.getWord(height), uint64(code[programCounter])<<8|uint64(code[programCounter+1]))
-			}
-			programCounter, height = programCounter+2, height+1
-			continue
-		case casePush: // Masking the word that ends with the operand needs no branch on its length.
-			byteCount := uint(opcode - vm.PUSH0)
-			if end := programCounter + byteCount; end >= wordBytes && end <= uint(len(code)) {
-				top := f.getWord(height)
-				loadWord(top, (*[wordBytes]byte)(code[end-wordBytes:]))
-				top.And(top, &immediateMasks[byteCount])
-				programCounter, height = end, height+1
-				continue
-			}
 		case caseProgramCounter:
-			setUint(f.getWord(height), uint64(programCounter-1))
+			setUint(f.getWord(height), uint64(nextOffset-1))
+			height++
+			continue
+		case caseEnvironment:
+			f.readEnvironment(current.getOpcode(), f.getWord(height))
 			height++
 			continue
 		case caseDup:
-			copyWord(f.getWord(height), f.getWord(height-uint(shape.minHeight)))
+			copyWord(f.getWord(height), f.getWord(height-current.getMinHeight()))
 			height++
 			continue
 		case caseSwap:
-			swapWords(f.getWord(height-1), f.getWord(height-uint(shape.minHeight)))
+			swapWords(f.getWord(height-1), f.getWord(height-current.getMinHeight()))
 			continue
 		case caseJumpi:
 			if f.getWord(height - 2).IsZero() {
@@ -159,8 +139,9 @@ func (f *frame) runSimpleInstructions() (vm.OpCode, error) {
 			setBool(f.getWord(height-1), areEqual(f.getWord(height), f.getWord(height-1)))
 			continue
 		}
-		f.programCounter, f.height, f.gas = programCounter, height, gas
-		return opcode, nil
+		used := newCostLimit(f.gas) - budget
+		f.programCounter, f.height, f.gas, f.discount = nextOffset, height, f.gas-used.getGas(), f.discount+used.getDiscount()
+		return current.getOpcode(), nil
 	}
 }
 

@@ -76,11 +76,9 @@ const (
 	caseNone simpleCase = iota
 	caseJumpdest
 	casePop
-	casePush0
-	casePush1
-	casePush2
 	casePush
 	caseProgramCounter
+	caseEnvironment
 	caseDup
 	caseSwap
 	caseJump
@@ -100,7 +98,7 @@ const (
 )
 
 var simpleCaseByOpcode = map[vm.OpCode]simpleCase{
-	vm.JUMPDEST: caseJumpdest, vm.POP: casePop, vm.PUSH0: casePush0, vm.PUSH1: casePush1, vm.PUSH2: casePush2, vm.PC: caseProgramCounter,
+	vm.JUMPDEST: caseJumpdest, vm.POP: casePop, vm.PC: caseProgramCounter,
 	vm.JUMP: caseJump, vm.JUMPI: caseJumpi, vm.ISZERO: caseIszero, vm.NOT: caseNot, vm.MLOAD: caseMload, vm.MSTORE: caseMstore,
 	vm.ADD: caseAdd, vm.SUB: caseSub, vm.AND: caseAnd, vm.OR: caseOr, vm.XOR: caseXor, vm.LT: caseLt, vm.GT: caseGt, vm.EQ: caseEq,
 }
@@ -112,7 +110,8 @@ type shape struct {
 	simpleCase             simpleCase
 	class                  instructionClass
 	hasResult              bool
-	_                      byte // A size of 8 makes indexing cheaper.
+	// byteCount includes the immediate operand.
+	byteCount uint8
 }
 
 var shapes = buildShapes()
@@ -127,9 +126,10 @@ func buildShapes() (table [256]shape) {
 		minHeight, maxHeight := operation.Stack()
 		entry.minHeight, entry.heightRange = uint16(minHeight), uint16(maxHeight-minHeight)
 		entry.simpleCase, entry.hasResult = simpleCaseByOpcode[opcode], uint(entry.heightRange) < stackLimit
+		entry.byteCount = 1
 		switch {
-		case opcode >= vm.PUSH3 && opcode <= vm.PUSH32:
-			entry.simpleCase = casePush
+		case opcode.IsPush():
+			entry.simpleCase, entry.byteCount = casePush, 1+uint8(opcode-vm.PUSH0)
 		case opcode >= vm.DUP1 && opcode <= vm.DUP16:
 			entry.simpleCase = caseDup
 		case opcode >= vm.SWAP1 && opcode <= vm.SWAP16:
@@ -138,7 +138,9 @@ func buildShapes() (table [256]shape) {
 	}
 	for class, opcodes := range opcodesByClass {
 		for _, opcode := range opcodes {
-			table[opcode].class = class
+			if table[opcode].class = class; class == classEnvironment {
+				table[opcode].simpleCase = caseEnvironment
+			}
 		}
 	}
 	return table

@@ -23,7 +23,9 @@ const (
 
 // program is code with its analysis and traces. It is safe for concurrent use.
 type program struct {
-	code []byte
+	// code and paddedCode are the same bytes.
+	code       []byte
+	paddedCode paddedCode
 	// jumpTargets has one bit for each byte of code, which is set for a JUMPDEST instruction.
 	jumpTargets []uint64
 	// generation is nil for initialization code, which runs once and is not translated.
@@ -41,7 +43,8 @@ func newProgram(code []byte, generation *cacheGeneration) *program {
 			offset += uint(opcode - vm.PUSH0)
 		}
 	}
-	return &program{code: code, jumpTargets: targets, generation: generation}
+	code, padded := copyWithPadding(code)
+	return &program{code: code, paddedCode: padded, jumpTargets: targets, generation: generation}
 }
 
 func (p *program) isJumpTarget(offset *uint256.Int) bool {

@@ -100,7 +100,7 @@ func (t *translator) translateInstruction(opcode vm.OpCode, offset uint) (nextOf
 	case caseJumpdest:
 	case casePop:
 		t.popOperand()
-	case casePush0, casePush1, casePush2, casePush:
+	case casePush:
 		offset += t.code.loadImmediate(t.pushConstant(), opcode, offset)
 	case caseProgramCounter:
 		setUint(t.pushConstant(), uint64(offset-1))
