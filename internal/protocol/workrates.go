@@ -28,14 +28,19 @@ type WorkRates struct {
 	SlotAccess, ColdSlot, ColdAccount int64
 	// ExcessColdAccount is added to ColdAccount beyond the first DiscountedAccounts of a transaction, whose tables must then grow.
 	DiscountedAccounts, ExcessColdAccount int64
+	// ExcessColdSlot is added to ColdSlot beyond the first DiscountedSlots of a transaction.
+	DiscountedSlots, ExcessColdSlot int64
 	// SlotChange applies to an SSTORE that changes a slot's original value.
 	SlotChange Work
 	// Log applies to a log's address and to each of its topics.
 	Log, LogByte Work
 	// ValidatedRead and AppliedChange are serial also for a transaction that runs ahead of its turn.
 	ValidatedRead, AppliedChange int64
-	// KeccakBlock is added to the gas of KECCAK256 for each 136 bytes.
-	KeccakBlock int64
+	// KeccakBlock applies to each 136 bytes of KECCAK256. It is added to the opcode's gas unless ReplacesKeccakGas is set.
+	KeccakBlock       int64
+	ReplacesKeccakGas bool
+	// ExcludesCallDataFloor keeps the gas that only the floor of EIP-7623 adds from counting as work. EntryByte pays for call data.
+	ExcludesCallDataFloor bool
 	// A transaction's contracts cost one unit for each CodeBytesPerUnit of their code beyond FreeCodeBytes.
 	FreeCodeBytes, CodeBytesPerUnit int64
 	// Query applies to a call of the external chain precompile, QueryItem to each item of it, and
@@ -143,6 +148,19 @@ func newVersion4Rates() *WorkRates {
 		{19: 0x11}: 160, // BLS12_MAP_FP2_TO_G2
 	})
 	return &rates
+}
+
+// newVersion5Rates corrects the prices of hashing, of reads that miss the processor's cache, and of call data.
+// See journal/decisions/version-5-prices.md.
+func newVersion5Rates() *WorkRates {
+	rates := newVersion4Rates()
+	rates.ExcludesCallDataFloor = true
+	rates.KeccakBlock, rates.ReplacesKeccakGas = 85, true
+	rates.DiscountedSlots, rates.ExcessColdSlot, rates.DiscountedAccounts = 12, 80, 4
+	// Wrong hints cost the verification of their batch and its recovery. With correct hints, the price is that of version 4.
+	rates.Transaction.Total, rates.HintDiscount = 13_000, 9100
+	rates.PrecompilePercent[common.Address{19: 0x09}] = 250 // BLAKE2F
+	return rates
 }
 
 // listNumbered returns the names of a family of opcodes, such as DUP1 to DUP16.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
@@ -157,4 +158,31 @@ func TestLoopOverCallDataKeysMatchesGoEthereum(t *testing.T) {
 	c := newCase(400_000, code.Bytes())
 	c.message.Data = input
 	newHarness(t).requireEqualRuns(t, c)
+}
+
+func TestWorkBelowTheCallDataFloorMatchesGoEthereum(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	for _, lastOpcode := range []vm.OpCode{vm.RETURN, vm.REVERT, vm.INVALID} {
+		code := program.New().Sstore(0, 1).Op(vm.PUSH0, vm.PUSH0, lastOpcode).Append(bytes.Repeat([]byte{1}, 8000)).Bytes()
+		for _, isCreation := range []bool{false, true} {
+			c := newCase(400_000, code)
+			if c.message.Data = code; isCreation {
+				c.message.To = nil
+			}
+			observed := h.requireEqualRuns(t, c)
+			require.Equal(t, lastOpcode != vm.INVALID, observed.Work.Total < 30_000, "%s, work %d", lastOpcode, observed.Work.Total)
+		}
+	}
+}
+
+// The baseline tier reads the padding at both ends of the code.
+func TestPushAtEitherEndOfTheCodeMatchesGoEthereum(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	for opcode := vm.PUSH0; opcode <= vm.PUSH32; opcode++ {
+		push := append([]byte{byte(opcode)}, common.MaxHash[:opcode-vm.PUSH0]...)
+		h.requireEqualRuns(t, newCase(100_000, push[:1]))
+		h.requireEqualRuns(t, newCase(100_000, program.New().Append(push).Op(vm.PUSH0, vm.SSTORE).Append(push[:len(push)-1]).Bytes()))
+	}
 }

@@ -51,6 +51,7 @@ func (in *Interpreter) runMessage(message *core.Message, remainingGas uint64) (r
 		result.ReturnData, result.Err = f.runOutermostCall()
 	}
 
+	in.Meter.SetRemainingGas(f.gas)
 	peakGas := message.GasLimit - f.gas
 	result.UsedGas = max(floorGas, peakGas-min(peakGas/params.RefundQuotientEIP3529, in.overlay.GetRefund()))
 	result.MaxUsedGas = max(floorGas, peakGas)

@@ -84,6 +84,9 @@ func (in *Interpreter) addMeterHooks(ctx context.Context, hooks *tracing.Hooks) 
 		if err == nil || errors.Is(err, vm.ErrExecutionReverted) {
 			in.Meter.AddDiscount(frames[depth].discount)
 		}
+		if depth == 0 {
+			in.Meter.SetRemainingGas(remainingGas.Execution)
+		}
 		hooks.EmitExit(depth, output, frames[depth].initialGas, remainingGas, err, isReverted)
 	}
 	return &extended

@@ -57,10 +57,13 @@ type counts struct {
 	confirmedGas int64
 	// discountHundredths is the amount by which the work of opcodes is below their gas.
 	discountHundredths int64
-	// keccakGas is that of KECCAK256, the only plain gas that is known during the transaction.
+	// remainingGas is what the outermost frame has left.
+	remainingGas uint64
+	// keccakGas is the plain gas of KECCAK256, the only plain gas that is known during the transaction.
 	keccakGas        int64
 	codeBytes        int64
 	coldAccountCount int64
+	coldSlotCount    int64
 	// precompileWork is the part of work in standard precompiles.
 	precompileWork int64
 	// hasLongCall is set by a precompile call above protocol.WorkRates.MaxParallelPrecompileCall.
@@ -108,7 +111,11 @@ func (m *Meter) MeasureMessage(
 		return result, protocol.TransactionWork{}, err
 	}
 	m.addIntrinsicWork(message)
-	plainGas := max(0, int64(result.MaxUsedGas-intrinsicGas)-m.replacedGas-m.discountHundredths/100)
+	peakGas := result.MaxUsedGas
+	if m.rates.ExcludesCallDataFloor {
+		peakGas = message.GasLimit - m.remainingGas
+	}
+	plainGas := max(0, int64(peakGas-intrinsicGas)-m.replacedGas-m.discountHundredths/100)
 	m.addComputation(plainGas - min(plainGas, m.rates.DiscountedGas)/2)
 	exceedsSurcharge := m.rates.ChecksSurchargeAtEnd && m.work.Total-int64(result.MaxUsedGas) > m.maxSurcharge
 	m.chargeWork(message, coinbase, baseFee, &result, isAborted || m.work.Total > m.gasLimit || exceedsSurcharge)
@@ -120,6 +127,9 @@ func (m *Meter) MeasureMessage(
 	return result, work, nil
 }
 
+// SetRemainingGas follows the outermost frame of a message. gas excludes refunds and the floor of EIP-7623.
+func (m *Meter) SetRemainingGas(gas uint64) { m.remainingGas = gas }
+
 // abortSignal unwinds the interpreter to runMessage.
 type abortSignal struct{}
 
@@ -129,7 +139,8 @@ func (m *Meter) runMessage(message *core.Message, run func() (core.ExecutionResu
 	defer func() {
 		m.isRunning = false
 		if value := recover(); value == (abortSignal{}) {
-			result, isAborted, m.discountHundredths = core.ExecutionResult{UsedGas: message.GasLimit, MaxUsedGas: message.GasLimit}, true, 0
+			result, isAborted = core.ExecutionResult{UsedGas: message.GasLimit, MaxUsedGas: message.GasLimit}, true
+			m.discountHundredths, m.remainingGas = 0, 0
 		} else if value != nil {
 			panic(value)
 		}
@@ -145,7 +156,7 @@ func (m *Meter) addIntrinsicWork(message *core.Message) {
 	m.addWork(m.rates.EntryByte.Scale(int64(len(message.Data)) + (addressCount+keyCount)*(1+common.HashLength)))
 	m.addWork(m.rates.Authorization.Scale(int64(len(message.SetCodeAuthorizations))))
 	m.addColdAccounts(addressCount)
-	m.addReads(keyCount, m.rates.ColdSlot)
+	m.addColdSlots(keyCount)
 }
 
 // chargeWork makes the sender pay for the work beyond the gas of result. If isOutOfWork, it also fails the message.
@@ -204,5 +215,16 @@ func (m *Meter) addReads(count, rate int64) {
 func (m *Meter) addColdAccounts(count int64) {
 	m.coldAccountCount += count
 	m.addReads(count, m.rates.ColdAccount)
-	m.addComputation(min(count, max(0, m.coldAccountCount-m.rates.DiscountedAccounts)) * m.rates.ExcessColdAccount)
+	m.addComputation(countExcess(count, m.coldAccountCount, m.rates.DiscountedAccounts) * m.rates.ExcessColdAccount)
+}
+
+func (m *Meter) addColdSlots(count int64) {
+	m.coldSlotCount += count
+	m.addReads(count, m.rates.ColdSlot)
+	m.addComputation(countExcess(count, m.coldSlotCount, m.rates.DiscountedSlots) * m.rates.ExcessColdSlot)
+}
+
+// countExcess returns how many of the last addedCount of totalCount units are beyond the first allowedCount.
+func countExcess(addedCount, totalCount, allowedCount int64) int64 {
+	return min(addedCount, max(0, totalCount-allowedCount))
 }

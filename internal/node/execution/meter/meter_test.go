@@ -127,12 +127,14 @@ func newHashSequence() []byte {
 
 func TestCodeWithoutJumpsStopsOnceItsHashesReachTheGasLimit(t *testing.T) {
 	t.Parallel()
-	h := newHarness(t, workload{code: newHashSequence()}, 1)
-	block := h.ExecuteBlock(nil, signCall(h, 0, target, params.MaxTxGas, nil))
-	require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
-	gas, surcharge := int64(params.Keccak256Gas+params.Keccak256WordGas*hashedBytes/32), protocol.GetCurrentRules().Rates.KeccakBlock*(1+hashedBytes/136)
-	hashCount := int64(params.MaxTxGas) / (gas + surcharge)
-	require.InEpsilon(t, int64(params.MaxTxGas)+hashCount*surcharge, block.Works[0].Total, 0.001)
+	const gas, blockCount = int64(params.Keccak256Gas + params.Keccak256WordGas*hashedBytes/32), 1 + hashedBytes/136
+	for version, hashWork := range map[uint32]int64{4: gas + 10*blockCount, 5: 85 * blockCount} {
+		h := newSurveyHarness(t, version, []workload{{code: newHashSequence()}})
+		block := h.ExecuteBlock(nil, signCall(h, 0, getWorkloadAddress(0), params.MaxTxGas, nil))
+		require.Equal(t, types.ReceiptStatusFailed, block.Receipts[0].Status)
+		hashCount := int64(params.MaxTxGas) / hashWork
+		require.InEpsilon(t, int64(params.MaxTxGas)+hashCount*(hashWork-gas), block.Works[0].Total, 0.001, "rules version %d", version)
+	}
 }
 
 // undiscountedVersion is the last rules version in which the work of a long loop of simple opcodes equals its gas.

@@ -125,12 +125,14 @@ func TestUnpaidRunsDoNotSerializePaidWork(t *testing.T) {
 func TestLongPrecompileCallIsSerialWork(t *testing.T) {
 	t.Parallel()
 	code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY).StaticCall(nil, getPrecompileAddress(t, "BLAKE2F"), 0, 213, 0, 0)
+	rates := protocol.GetCurrentRules().Rates
+	maxRoundCount := uint32(100 * rates.MaxParallelPrecompileCall / rates.PrecompilePercent[getPrecompileAddress(t, "BLAKE2F")]) // A round is 1 gas.
 	var blockHashes []common.Hash
 	for _, threadCount := range []int{1, 4} {
 		h := newHarness(t, workload{code: code.Bytes()}, threadCount)
 		var entries [][]byte
-		for index := range 12 { // A round is 2 units of work.
-			input := binary.BigEndian.AppendUint32(nil, 125_000+uint32(index%2))
+		for index := range 12 {
+			input := binary.BigEndian.AppendUint32(nil, maxRoundCount+uint32(index%2))
 			entries = append(entries, signCall(h, index, target, 1_000_000, append(input, bytes.Repeat([]byte{1}, 209)...)))
 		}
 		block := h.ExecuteBlock(nil, entries...)
