@@ -9,7 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution/senderhint"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
-	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/platform/rlpencode"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -50,13 +50,27 @@ func (k MessageKind) GetChannel() p2p.ChannelID {
 // EncodeMessages splits items, each of at most maxTransactionBytes, into messages.
 func EncodeMessages(kind MessageKind, items [][]byte) (messages [][]byte) {
 	for len(items) > 0 {
-		count, byteCount := 1, len(items[0])
-		for ; count < min(len(items), maxMessageItems) && byteCount+len(items[count]) <= maxTransactionBytes; count++ {
-			byteCount += len(items[count])
-		}
-		messages, items = append(messages, append([]byte{byte(kind)}, protocol.MustEncodeRLP(items[:count])...)), items[count:]
+		message, count := encodeFirstMessage(kind, items, 0)
+		messages, items = append(messages, message), items[count:]
 	}
 	return messages
+}
+
+// encodeFirstMessage returns the first message of EncodeMessages with its number of items. It has the capacity for spareBytes more for each.
+func encodeFirstMessage(kind MessageKind, items [][]byte, spareBytes int) (message []byte, count int) {
+	var contentBytes uint64
+	for byteCount := 0; count < min(len(items), maxMessageItems); count++ {
+		if byteCount += len(items[count]); count > 0 && byteCount > maxTransactionBytes {
+			break
+		}
+		contentBytes += rlp.BytesSize(items[count])
+	}
+	message = append(make([]byte, 0, 1+int(rlp.ListSize(contentBytes))+count*spareBytes), byte(kind))
+	message = rlpencode.AppendListHeader(message, int(contentBytes))
+	for _, item := range items[:count] {
+		message = rlpencode.AppendString(message, item)
+	}
+	return message, count
 }
 
 // DecodeMessage returns slices of message.
@@ -105,10 +119,10 @@ func (e *Environment) SendTransactions(kind MessageKind, transactions []*executi
 	for index, transaction := range transactions {
 		items[index] = transaction.Raw
 	}
-	for _, message := range EncodeMessages(kind, items) {
-		_, encoded, _ := DecodeMessage(message) // It was just encoded.
-		var hinted []*execution.Transaction
-		hinted, transactions = transactions[:len(encoded)], transactions[len(encoded):]
+	for len(items) > 0 {
+		message, count := encodeFirstMessage(kind, items, senderhint.Size)
+		hinted := transactions[:count]
+		items, transactions = items[count:], transactions[count:]
 		if !slices.ContainsFunc(hinted, func(transaction *execution.Transaction) bool { return transaction.GetHint() == nil }) {
 			for _, transaction := range hinted {
 				message = append(message, transaction.GetHint()[:]...)

@@ -16,6 +16,9 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/keccak"
 )
 
+// errRecentlyExecuted makes ResolveRefusal look the transaction up. It is retryable, because only a fingerprint has matched.
+var errRecentlyExecuted = fmt.Errorf("%w: a recent block seems to have this transaction; retry later", ErrOverloaded)
+
 // Submission reports the outcome of a transaction that this node accepted from a client.
 type Submission struct {
 	hash     common.Hash
@@ -93,6 +96,7 @@ func ResolveRefusal(raw []byte, refusal error, findTransaction func(common.Hash)
 // transaction that is already pooled. A refusal wraps ErrOverloaded, errkind.ErrUnavailable or one of go-ethereum's error values.
 //
 // isUnpaid means that no fee will pay for a sender recovery: the pool has refused raw after that, or dropped another transaction for it.
+// It is also set for a recently executed transaction, which needs no recovery but gets a whole reply.
 func (p *Pool) Admit(client Client, raw []byte) (submission *Submission, isUnpaid bool, err error) {
 	if len(raw) > maxTransactionBytes {
 		return nil, false, fmt.Errorf("%w: transaction has %d bytes, the limit is %d", txpool.ErrOversizedData, len(raw), maxTransactionBytes)
@@ -104,6 +108,7 @@ func (p *Pool) Admit(client Client, raw []byte) (submission *Submission, isUnpai
 	if submission == nil && err == nil {
 		submission, isUnpaid, err = p.admitUnrecovered(client, raw, tip)
 	}
+	isUnpaid = isUnpaid || errors.Is(err, errRecentlyExecuted)
 	if err == nil {
 		submission.admissionCount.Add(1)
 	}
@@ -133,14 +138,17 @@ func (p *Pool) admitUnrecovered(client Client, raw []byte, tip int64) (submissio
 // submission it returns that submission, so a retry costs no validation and is never refused.
 func (p *Pool) checkUnrecovered(client Client, raw []byte) (repeated *Submission, tip int64, err error) {
 	offered, nonce := peekOffer(raw)
+	fingerprint := p.table.computeFingerprint(raw)
 	p.clientLocks.table.Lock()
 	defer p.clientLocks.table.Unlock()
-	pooled := p.table.findEncoding(raw)
+	pooled := p.table.entryByFingerprint[fingerprint]
 	tip = offered.getTip(p.head.Load().nextBaseFee)
 	switch {
 	case pooled != nil && pooled.submission != nil && bytes.Equal(pooled.Raw, raw):
 		pooled.expiresAt = p.config.Now().Add(submissionLifetime)
 		return pooled.submission, tip, nil
+	case p.table.isRecentlyExecuted(fingerprint):
+		return nil, tip, errRecentlyExecuted
 	case tip < 0 || pooled != nil: // The former is refused for its fee cap.
 		return nil, tip, nil
 	default:

@@ -64,3 +64,13 @@ func TestExecutedTransactionLeavesTheCacheOfDecodedOnes(t *testing.T) {
 	require.NotSame(t, before[0], after[0])
 	require.Same(t, before[1], after[1])
 }
+
+func TestResendOfARecentlyExecutedTransactionNeedsNoRecovery(t *testing.T) {
+	node := newTestNode(t)
+	raw := node.signTransfer(0, 0)
+	block := node.commitPayload(node.finalizeChild(node.GetHeadPayload(), raw))
+	_, isUnpaid, _ := node.path.Admit(mempool.Client{}, raw)
+	require.True(t, isUnpaid)
+	require.Equal(t, block.Height(), node.submitTransaction(raw).Location().Height)
+	require.Zero(t, node.recoveryCount)
+}
