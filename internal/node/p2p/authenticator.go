@@ -17,7 +17,8 @@ const wireVersion = 2
 
 // authenticator maps TLS sessions to validators. A certificate is only a container for an identity
 // key, whose possession the handshake proves. The ALPN protocol name carries the wire version, the
-// genesis hash, the epoch and the lane, so both sides' handshake signatures cover them.
+// genesis hash, the epoch with its parent payload, and the lane, so both sides' handshake signatures cover them.
+// The epoch's number is not enough, because a change after a restore can reuse that of a discarded epoch.
 type authenticator struct {
 	certificate        tls.Certificate
 	indexByKey         map[string]quorum.ValidatorIndex
@@ -45,7 +46,7 @@ func newAuthenticator(config Config) (*authenticator, error) {
 		a.indexByKey[string(validator.IdentityKey)] = quorum.ValidatorIndex(index)
 	}
 	for lane := range laneCount {
-		a.protocolNames[lane] = fmt.Sprintf("%s/%d/%s", a.publicProtocolName, config.Network.Epoch(), lane)
+		a.protocolNames[lane] = fmt.Sprintf("%s/%d/%x/%s", a.publicProtocolName, config.Network.Epoch(), config.Network.GetParentPayload().Hash, lane)
 	}
 	return a, nil
 }

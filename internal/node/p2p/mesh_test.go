@@ -161,6 +161,21 @@ func TestHandshakeRefusesWrongIdentities(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// A restore of the whole network can discard an epoch, and a later change then reuses its number.
+func TestHandshakeRefusesAnotherEpochWithTheSameNumber(t *testing.T) {
+	first := protocoltest.NewFixture(t, 2)
+	cluster := p2ptest.NewCluster(t, first.EndEpoch(t, 5, first.Keys))
+	cluster.StartMesh(1)
+	config := cluster.GetConfig(0)
+	config.Network = first.EndEpoch(t, 9, first.Keys).Network
+	discarded, err := p2p.New(config)
+	require.NoError(t, err)
+	_, err = discarded.DialLanes(t.Context(), 1)
+	require.ErrorContains(t, err, "handshake failed")
+	_, err = cluster.Meshes[0].DialLanes(t.Context(), 1)
+	require.NoError(t, err)
+}
+
 func TestNewRefusesInconsistentConfig(t *testing.T) {
 	cluster := newCluster(t, 2)
 	for expectedText, edit := range map[string]func(*p2p.Config){

@@ -16,9 +16,12 @@ A restored validator postpones the decision until a quorum is connected, because
 | Exit only if the later epoch answers a challenge | A true network that is stalled or cut off gives no answer either. |
 | Refuse clients instead of exiting | The validators would still anchor the false history. |
 
+**Elsewhere.** A later change of the restored network reuses the discarded epoch's number. The returning node would then link with its validators, outside the quarantine, and send them its certificates.
+So a handshake now covers the epoch's parent payload. That was found by reading, and has `TestHandshakeRefusesAnotherEpochWithTheSameNumber`.
+
 **Remaining.** The validators still exit if the discarded change replaced so many of them that its epoch can run without the restored ones. So does a follower with fewer than q upstreams that asks the returning node for ends.
 A node that has no block after the restore adopts the end, like a newer backup.
 
-**Cost.** None without such an end. A repeated offer costs no signature check.
+**Cost.** Nodes of 0.2.0 cannot link with these. No work without such an end. A repeated offer costs no signature check.
 
 **Tests.** `TestDiscardedChangeStopsNoRestoredValidator` runs real processes, which exited without the fix. `TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun` has both outcomes.
