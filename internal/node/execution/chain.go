@@ -196,6 +196,8 @@ func (c *Chain) Execute(ctx context.Context, payload *protocol.SealedPayload) (*
 }
 
 func (c *Chain) deriveFinalizedBlock(ctx context.Context, parent *derivedBlock, payload *protocol.SealedPayload) (*derivedBlock, error) {
+	c.processor.priority.isAwaited.Store(true)
+	defer c.processor.priority.isAwaited.Store(false)
 	if speculation := c.speculator.finalizePayload(payload); speculation != nil {
 		block, err := speculation.waitForBlock(ctx)
 		if err == nil || ctx.Err() != nil {

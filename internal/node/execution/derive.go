@@ -30,6 +30,7 @@ type processor struct {
 	programs     *interpreter.ProgramCache
 	traceQuery   func(common.Hash, precompile.Call)
 	unpaidRuns   *unpaidRunLimiter
+	priority     priority
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 
