@@ -20,7 +20,8 @@ type turnQueue struct {
 	// turns has the non-empty children, or the values of a connection.
 	turns      list.List
 	childByKey map[any]*turnQueue
-	valueCount int
+	// squareSum sums the squares of the children's valueCount.
+	valueCount, squareSum int
 }
 
 // turnEntry locates a value in a turnQueue.
@@ -41,11 +42,18 @@ func (q *turnQueue) ensureChild(key any) *turnQueue {
 	return child
 }
 
+func (q *turnQueue) addCount(difference int) {
+	if q.parent != nil {
+		q.parent.squareSum += difference * (2*q.valueCount + difference)
+	}
+	q.valueCount += difference
+}
+
 // addValue must be called on the root.
 func (q *turnQueue) addValue(client Client, value any) turnEntry {
 	connection := q.ensureChild(client.Address).ensureChild(client.Connection)
 	for node := connection; node != nil; node = node.parent {
-		node.valueCount++
+		node.addCount(1)
 	}
 	return turnEntry{connection, connection.turns.PushBack(value)}
 }
@@ -62,20 +70,32 @@ func (q *turnQueue) advanceTurn() any {
 func (e turnEntry) removeValue() {
 	e.connection.turns.Remove(e.element)
 	for node := e.connection; node != nil; node = node.parent {
-		if node.valueCount--; node.valueCount == 0 && node.parent != nil {
+		if node.addCount(-1); node.valueCount == 0 && node.parent != nil {
 			node.parent.turns.Remove(node.turn)
 			delete(node.parent.childByKey, node.key)
 		}
 	}
 }
 
-// hasFullShare reports whether both the address and the connection of e hold at least an equal share of the values.
-// That is true for some entry of every non-empty tree.
-func (e turnEntry) hasFullShare() bool {
+// isAmongLargest reports whether both the address and the connection of e hold at least as many values as that of the average
+// value does. So many clients with one value each do not make a client with two a large one. It is true for some entry of
+// every non-empty tree.
+func (e turnEntry) isAmongLargest() bool {
 	for node := e.connection; node.parent != nil; node = node.parent {
-		if node.valueCount*node.parent.turns.Len() < node.parent.valueCount {
+		if node.valueCount*node.parent.valueCount < node.parent.squareSum {
 			return false
 		}
 	}
 	return true
+}
+
+// exceedsDoubleShare reports whether the address or the connection of e holds more than twice an equal share of the values.
+// It is false for some entry of every non-empty tree.
+func (e turnEntry) exceedsDoubleShare() bool {
+	for node := e.connection; node.parent != nil; node = node.parent {
+		if node.valueCount*node.parent.turns.Len() > 2*node.parent.valueCount {
+			return true
+		}
+	}
+	return false
 }

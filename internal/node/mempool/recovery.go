@@ -40,8 +40,8 @@ type Load interface {
 //
 // Go has no priorities, so the queue gives execution its CPU time first: a pacer slows it down during a backlog.
 // The excess of an overload then waits here, where it costs least. Like a block, the queue serves half by tip and half to
-// clients in turn. Tips are not yet known to be funded, so it refuses only a client with at least an equal share of the
-// queue, and then the lowest tip of those.
+// clients in turn. Tips are not yet known to be funded, so they do not count for a client with more than twice an equal share
+// of the queue. It refuses only the clients with the largest shares, and then the lowest tip of those.
 type RecoveryQueue struct {
 	decode func(raw []byte) (*execution.Transaction, error)
 	load   Load
@@ -116,7 +116,7 @@ func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
 	q.byTip = slices.Insert(q.byTip, index, waiter)
 	// Refusing one more than arrives shortens the queue, but only as fast as the overload continues.
 	for range min(len(q.byTip)-q.computeCapacity(), 2) {
-		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.hasFullShare() })], errRecoveryQueueFull)
+		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.isAmongLargest() })], errRecoveryQueueFull)
 	}
 	return waiter
 }
@@ -168,13 +168,20 @@ func (q *RecoveryQueue) releaseWorker() {
 
 func (q *RecoveryQueue) startWaiters() {
 	for len(q.byTip) > 0 && q.acquireWorker() {
-		next := q.byTip[len(q.byTip)-1]
-		if q.isTurnNext {
-			next = q.byTurn.advanceTurn().(*recovery)
-		}
+		q.completeWaiter(q.selectWaiter(), nil)
 		q.isTurnNext = !q.isTurnNext
-		q.completeWaiter(next, nil)
 	}
+}
+
+func (q *RecoveryQueue) selectWaiter() *recovery {
+	if q.isTurnNext {
+		return q.byTurn.advanceTurn().(*recovery)
+	}
+	index := len(q.byTip) - 1
+	for q.byTip[index].turn.exceedsDoubleShare() {
+		index--
+	}
+	return q.byTip[index]
 }
 
 func (q *RecoveryQueue) cancelWaiter(waiter *recovery) {

@@ -137,6 +137,28 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 	}
 }
 
+// The pacer leaves room for all but the bots, and the wallets' requests queue beside many single ones.
+func TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions(t *testing.T) {
+	var botRefusalCount, walletRefusalCount atomic.Int64
+	synctest.Test(t, func(*testing.T) {
+		queue := newTestQueue(true, func() {})
+		queue.hasBacklog.Store(true)
+		for step := range 500 {
+			for index := range 10 {
+				queue.startSubmission(Client{Address: fmt.Sprint("bot", index%2)}, 2, &botRefusalCount)
+				time.Sleep(990 * time.Microsecond)
+			}
+			queue.startSubmission(Client{Address: step}, 1, &walletRefusalCount)
+			if step%2 == 0 {
+				queue.startSubmission(Client{Address: "wallet"}, 1, &walletRefusalCount)
+			}
+		}
+		queue.clients.Wait()
+	})
+	require.Positive(t, botRefusalCount.Load())
+	require.Zero(t, walletRefusalCount.Load())
+}
+
 func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := make(chan struct{})
