@@ -144,6 +144,22 @@ func TestLateTransactionsExtendATipListThatRanOut(t *testing.T) {
 	require.Contains(t, next.Transactions[:next.CountTipEntries()], late[len(late)-1])
 }
 
+func TestLateTransactionsDoNotExtendTheLeadOfTheTipList(t *testing.T) {
+	const cost, lateCount = 40 * time.Millisecond, 100
+	node := newModelNode(t, 0)
+	node.teachCosts(cost)
+	head := node.commitTransactions(node.newTransaction(newSender, 9, 3*blockInterval/2))
+	require.Greater(t, head.GetBalance().TipLead, blockInterval)
+	node.queueTransactions(mempool.KindRelayed, 2, node.newTransactions(lateCount, newSender, 1, cost)...)
+	node.validateQueued()
+	for node.tip.Height < head.Height()+3 || node.tip.Height%3 != 0 { // The leader lacks so many results that it adds the late entries.
+		node.finalizePayload(node.newChild(head.Height()))
+	}
+	next := node.proposePayload(head.Height())
+	require.Len(t, next.Transactions, lateCount)
+	require.InDelta(t, lateCount/2, next.CountTipEntries(), 2)
+}
+
 func TestCostlyTransactionsNeitherStarveNorAreStarved(t *testing.T) {
 	const costliest = 220 * time.Millisecond
 	countBlocksUntilExecution := func(node *modelNode, awaited []byte, addLoad func()) (count int) {

@@ -106,7 +106,8 @@ func (s *Selector) fillPayload(next request) *selection {
 	return filled
 }
 
-// addEntries continues beyond the estimated room with the late entries, in the tip list, if addsLate is set.
+// addEntries continues beyond the estimated room with the late entries if addsLate is set. They go into the tip list, unless that is
+// ahead: the turn list later gets its lead back in blocks of its own, which witnesses count against the leader.
 func (s *selection) addEntries(next request, expected *forecast, addsLate bool) {
 	view, capacity := expected.view, expected.view.Capacity
 	meter := capacity.BeginBlock(expected.balance, next.timestamp, next.acknowledgedHeight)
@@ -121,12 +122,13 @@ func (s *selection) addEntries(next request, expected *forecast, addsLate bool) 
 		addCandidate(next.exempt, meter.SelectList(true, true))
 	}
 
+	isTipListAhead := expected.lastKnown.GetBalance().TipLead > capacity.BlockInterval
 	schedule := view.NewSchedule(expected.senders)
 	for schedule.HasCandidate(protocol.TipList) && uint64(len(s.entries)) < capacity.Limits.TransactionCount {
 		if s.isLimited = s.isLimited || !hasRoom(); s.isLimited && !addsLate {
 			return
 		}
-		list := meter.SelectList(true, !s.isLimited && schedule.HasCandidate(protocol.TurnList))
+		list := meter.SelectList(true, (!s.isLimited || isTipListAhead) && schedule.HasCandidate(protocol.TurnList))
 		c := schedule.GetFirst(list)
 		fitsEstimates := !s.isLimited && meter.IsWithinLimits(c.Estimate) || addsLate && view.IsLate(c.Entry)
 		isPredictable := view.IsLate(c.Entry) || !expected.getSender(c.Sender).IsUncertain && (!next.requiresAuthorities || !c.HasUnrecoveredAuthorities())
