@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
+	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
 )
@@ -146,10 +147,16 @@ func (r *scenarioRun) selectEntry(next *request) *process {
 		position = r.clients.random.Uint64()
 	}
 	for ; ; position++ {
-		if h := r.hosts[position%uint64(len(r.hosts))]; r.isWorking(h) {
+		if h := r.hosts[position%uint64(len(r.hosts))]; r.isWorking(h) && r.hasLease(h.process) {
 			return h.process
 		}
 	}
+}
+
+// hasLease is false for a node that lacks a block which was certified a lease duration ago. A real one tells its clients that it is syncing.
+func (r *scenarioRun) hasLease(p *process) bool {
+	height := int(p.chain.Head().Load().Height())
+	return height >= len(r.observer.executedAt) || r.now-r.observer.executedAt[height] <= readiness.MinLeaseDuration
 }
 
 func (r *scenarioRun) sendRequest(next *request) {
