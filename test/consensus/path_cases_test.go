@@ -326,7 +326,13 @@ func listPathCases() map[string]pathCase {
 			scenario: newCluster(20*second, fault{
 				From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector,
 			}),
-			check: requireP99("users", 2*second, 4*second), knownFailure: "p99 of users",
+			check: requireAll(requireNoFailure("users"), requireP99("users", 2*second, 4*second)), knownFailure: `p99 of users exceeds 4s .* 0 failed`,
+		},
+		"backlog behind five costly leaders": {
+			scenario: editScenario(newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 5, LeaderCount: 1, ElectedCount: 4, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
+				c.Machines = drawClusterMachines(16)
+			}),
+			check: requireNoFailure("users"),
 		},
 		"clients resend a backlog": {scenario: newResentBacklog(), check: requireP99("users", 18*second, second)},
 		"repeated overloads and leader failures on 2 cores": {

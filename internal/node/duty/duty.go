@@ -50,6 +50,14 @@ type Source interface {
 	SendReport(leader quorum.ValidatorIndex, report []byte)
 }
 
+// Execution describes the blocks that this validator has executed. No method may block.
+type Execution interface {
+	// GetExecutedCost returns the chain time in which the paid work of all those blocks accrues.
+	GetExecutedCost() time.Duration
+	// GetExecutionExcess returns how much longer than at the network's rates this validator takes to execute a window.
+	GetExecutionExcess() time.Duration
+}
+
 // Config holds the dependencies of a Tracker.
 type Config struct {
 	Self          quorum.ValidatorIndex
@@ -57,9 +65,9 @@ type Config struct {
 	// Changes and Acknowledgements may be nil.
 	Changes, Acknowledgements Source
 	GetTransactionWait        func() time.Duration
-	// GetExecutionExcess returns how much longer than at the network's rates this validator takes to execute a window. It may be nil.
-	GetExecutionExcess func() time.Duration
-	NextLeaders        func(count int) []quorum.ValidatorIndex
+	// Execution may be nil, for a leader that must acknowledge within the ordinary deadline.
+	Execution   Execution
+	NextLeaders func(count int) []quorum.ValidatorIndex
 	// GetNetworkHeight returns a height that an honest validator has reached.
 	GetNetworkHeight func() protocol.Height
 }
@@ -70,6 +78,8 @@ type Tracker struct {
 	timers []*timer
 	// polledAt is the last argument of FindOldestDuty, and runningTime the timers' clock at that call, which omits pauses.
 	polledAt, runningTime time.Duration
+	// executedCost is the last result of GetExecutedCost, whose work excuses a late acknowledgement up to excusedUntil.
+	executedCost, excusedUntil time.Duration
 	// leaders is the result of NextLeaders at that call.
 	leaders []quorum.ValidatorIndex
 
@@ -129,14 +139,24 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 			timer.source.SendReport(leaders[0], backlog.EncodeReport())
 			timer.reportedAt = t.runningTime
 		}
-		if timer.cause == consensus.CauseAcknowledgement && t.config.GetExecutionExcess != nil {
-			wait -= toleratedSlowdown * t.config.GetExecutionExcess()
+		if timer.cause == consensus.CauseAcknowledgement && t.config.Execution != nil {
+			wait = t.excuseAcknowledgement(wait)
 		}
 		if wait > oldest.Wait {
 			oldest = consensus.Duty{Cause: timer.cause, Wait: wait}
 		}
 	}
 	return oldest
+}
+
+// excuseAcknowledgement returns the part of wait that a slow, honest leader does not explain. Such a leader acknowledges only what
+// it has executed, so the wait can reach its time for a whole window, which no voter knows. But the blocks show its throughput:
+// their work excuses the time that it takes at protocol.MinLoadPercent of the rates, and none is saved for later.
+func (t *Tracker) excuseAcknowledgement(wait time.Duration) time.Duration {
+	cost := t.config.Execution.GetExecutedCost()
+	excusedUntil := max(t.excusedUntil, t.runningTime-wait) + (cost-t.executedCost)*100/protocol.MinLoadPercent
+	t.executedCost, t.excusedUntil = cost, min(excusedUntil, t.runningTime)
+	return min(t.runningTime-t.excusedUntil, wait-toleratedSlowdown*t.config.Execution.GetExecutionExcess())
 }
 
 func (b Backlog) isPendingIn(proposal *protocol.Payload) bool {

@@ -30,6 +30,11 @@ func (s *fakeSource) SendReport(leader quorum.ValidatorIndex, _ []byte) {
 	s.recipients = append(s.recipients, leader)
 }
 
+type fakeExecution struct{ cost, excess time.Duration }
+
+func (e *fakeExecution) GetExecutedCost() time.Duration    { return e.cost }
+func (e *fakeExecution) GetExecutionExcess() time.Duration { return e.excess }
+
 // harness is validator 0, which receives a proposal before each poll.
 type harness struct {
 	tracker                         *Tracker
@@ -81,11 +86,27 @@ func TestWaitStartsAtTheFirstReportWhichIsRepeatedForANewLeader(t *testing.T) {
 
 func TestSlowExecutionExtendsOnlyTheDutyToAcknowledge(t *testing.T) {
 	h := newHarness()
-	h.tracker.config.GetExecutionExcess = func() time.Duration { return 300 * time.Millisecond }
+	h.tracker.config.Execution = &fakeExecution{excess: 300 * time.Millisecond}
 	h.acknowledgements.AvailableHeight = 1
 	require.Equal(t, consensus.Duty{Cause: consensus.CauseAcknowledgement, Wait: 400 * time.Millisecond}, h.pollUntil(reportDelay+time.Second))
 	h.acknowledgements.IncludedHeight, h.pins.AvailableHeight = 1, 1
 	require.Equal(t, consensus.Duty{Cause: consensus.CausePin, Wait: time.Second}, h.pollUntil(h.now+reportDelay+time.Second))
+}
+
+func TestThroughputExcusesALateAcknowledgement(t *testing.T) {
+	for loadPercent, isOverdue := range map[time.Duration]bool{protocol.MinLoadPercent: false, protocol.MinLoadPercent * 3 / 4: true} {
+		h, execution := newHarness(), new(fakeExecution)
+		h.tracker.config.Execution, h.acknowledgements.AvailableHeight = execution, 1
+		var wait time.Duration
+		for h.now < 4*time.Second {
+			execution.cost += pollInterval * loadPercent / 100
+			wait = h.pollUntil(h.now).Wait
+		}
+		require.Equal(t, isOverdue, wait > leadership.InclusionDeadline, "wait of %s at %d%% of the rates", wait, loadPercent)
+
+		execution.cost += time.Minute
+		require.Equal(t, time.Second, h.pollUntil(h.now+time.Second).Wait, "earlier work must not excuse a later stall")
+	}
 }
 
 func TestProposedDutyIsNotReported(t *testing.T) {

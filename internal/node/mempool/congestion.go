@@ -33,8 +33,9 @@ type payment struct {
 }
 
 type recentBlock struct {
-	duration         time.Duration
-	transactionCount int
+	// cost is that of the paid work, and executionTime what it took on this node.
+	duration, cost, executionTime time.Duration
+	transactionCount              int
 	// localCost is the forwarding cost of this node's submissions, if isFull.
 	localCost time.Duration
 	// localWeight is the weight of those submissions, in any block.
@@ -53,8 +54,8 @@ type congestion struct {
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
 	drain  drainMeter
-	// oldestAge is the highest age of a submission.
-	oldestAge time.Duration
+	// oldestAge is the highest age of a submission, and waitingCost the cost of those that await a proposal.
+	oldestAge, waitingCost time.Duration
 	// refusedTips has the highest refused tip for each round of the turn list that has a submission of maxQueueAge.
 	refusedTips map[int]int64
 	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
@@ -97,6 +98,16 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
+// usesCapacity reports whether the recent blocks used half of the rates, or a third of this node's time. Others are
+// full only because their leader is slow, and do not show an overload of the network.
+func (c *congestion) usesCapacity() bool {
+	var cost, executionTime time.Duration
+	for _, block := range c.blocks {
+		cost, executionTime = cost+block.cost, executionTime+block.executionTime
+	}
+	return max(2*cost, 3*executionTime) >= c.sumDurations()
+}
+
 // IsCongested implements Load.
 func (p *Pool) IsCongested() bool { return p.isCongested.Load() }
 
@@ -106,9 +117,10 @@ func (p *Pool) FollowsOutage() bool { return p.followsOutage.Load() }
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
+	wasRefusing := len(c.isHeavy) > 0
+	isDraining := c.drain.closeInterval(p.local.weight, wasRefusing)
 	p.followsOutage.Store(c.drain.recoveryTime > 0)
-	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.unappliedTime = nil, nil, nil, 0, 0
+	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.waitingCost, c.unappliedTime = nil, nil, nil, 0, 0, 0
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return
 	}
@@ -119,7 +131,7 @@ func (p *Pool) updateRefusals() {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
 		}
 	}
-	if isDraining {
+	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost) || !wasRefusing && !c.usesCapacity() {
 		clear(c.refusedTips)
 		clear(c.isHeavy)
 	}
@@ -156,7 +168,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 			}
 		}
 	}
-	c.oldestAge = max(c.oldestAge, oldestAge)
+	c.oldestAge, c.waitingCost = max(c.oldestAge, oldestAge), c.waitingCost+cost+waitingCost
 	if oldestAge >= maxQueueAge {
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}

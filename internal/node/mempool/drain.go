@@ -5,10 +5,11 @@ import "time"
 const (
 	// A backlog is draining if the pool admits at most drainNumerator/drainDenominator of the weight that blocks execute of it.
 	drainNumerator, drainDenominator = 7, 8
-	// maxRecoveryTime is the chain time after an outage in which the whole network's throughput counts for the draining.
+	// maxRecoveryTime bounds the chain time of a recovery. A block with room counts roomFactor times its duration.
 	maxRecoveryTime = 30 * time.Second
-	// shareMemory is the number of executed transactions after which the earlier ones count half in a node's share.
-	shareMemory = 1 << 14
+	roomFactor      = 10
+	// In a recovery, a backlog may grow to growthFactor times the one that the outage left, or to the work of 1/outageDivisor of the outage.
+	growthFactor, outageDivisor = 2, 8
 )
 
 // drainMeter tells an overload from the backlog of an outage, such as the term of a leader with costly payloads. Both have old
@@ -18,29 +19,31 @@ type drainMeter struct {
 	credit int
 	// earnedCredit comes from the blocks since the last call of closeInterval.
 	earnedCredit int
-	// The submissions had localWeight in the recent blocks with room, which held networkCount transactions.
-	localWeight, networkCount int
-	// recoveryTime is what remains of maxRecoveryTime.
-	recoveryTime time.Duration
+	// For recoveryTime, a backlog of up to recoveryWeight or up to recoveryCost counts as draining.
+	recoveryTime, recoveryCost time.Duration
+	recoveryWeight             int
 }
 
 func (m *drainMeter) addAdmitted(weight int) { m.credit = max(m.credit-weight*drainDenominator, 0) }
 
-// addBlock credits the submissions that block has executed. A new leader serves the entry nodes unevenly, so one backlog can
-// grow for seconds while their sum shrinks. During a recovery, a node therefore gets at least its usual share of the block.
+// addBlock credits the submissions that block has executed.
 func (m *drainMeter) addBlock(block *recentBlock) {
-	credit := block.localWeight * drainNumerator
-	if m.recoveryTime > 0 && m.networkCount > 0 {
-		credit = max(credit, block.transactionCount*m.localWeight*drainNumerator/m.networkCount)
+	elapsed := block.duration
+	if !block.isFull {
+		elapsed *= roomFactor
 	}
-	m.earnedCredit, m.recoveryTime = m.earnedCredit+credit, max(m.recoveryTime-block.duration, 0)
-	if block.isFull {
-		return
-	}
-	m.localWeight, m.networkCount = m.localWeight+block.localWeight, m.networkCount+block.transactionCount
-	if m.networkCount >= 2*shareMemory {
-		m.localWeight, m.networkCount = m.localWeight/2, m.networkCount/2
-	}
+	m.earnedCredit, m.recoveryTime = m.earnedCredit+block.localWeight*drainNumerator, max(m.recoveryTime-elapsed, 0)
+}
+
+// startRecovery follows an outage of outageDuration that has left submissions of backlogWeight. The next leader serves the entry nodes
+// unevenly, and clients move their transactions between them. So one backlog can grow for seconds while their sum shrinks.
+func (m *drainMeter) startRecovery(outageDuration time.Duration, backlogWeight int) {
+	m.recoveryTime, m.recoveryCost, m.recoveryWeight = maxRecoveryTime, min(outageDuration, maxRecoveryTime)/outageDivisor, growthFactor*backlogWeight
+}
+
+// isRecovering reports whether a recent outage explains submissions of backlogWeight, of which backlogCost await a proposal.
+func (m *drainMeter) isRecovering(backlogWeight int, backlogCost time.Duration) bool {
+	return m.recoveryTime > 0 && (backlogWeight <= m.recoveryWeight || backlogCost <= m.recoveryCost)
 }
 
 // closeInterval follows each change of the head, after which the submissions have backlogWeight. It reports whether the admissions

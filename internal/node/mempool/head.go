@@ -106,6 +106,8 @@ func (p *Pool) listBlocks(previous *chainHead, latest *execution.Block) ([]*exec
 func (p *Pool) recordUsage(block *execution.Block) {
 	usage, baseFee := block.GetUsage(), ClampFee(block.BaseFee())
 	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.saturation.AddBlock(p.capacity, block)}
+	recent.cost, recent.executionTime = p.capacity.ComputeCost(usage.Paid), block.ExecutionTime
+	p.executedCost.Add(int64(recent.cost))
 	p.estimator.decayUsages(recent.duration)
 	payload := p.payloads.findPayload(block.PayloadHash())
 	for index, work := range block.Works {
@@ -126,6 +128,9 @@ func (p *Pool) recordUsage(block *execution.Block) {
 	}
 	p.congestion.addBlock(recent)
 }
+
+// GetExecutedCost returns the cost of the paid work in all blocks that the pool has applied. It does not block.
+func (p *Pool) GetExecutedCost() time.Duration { return time.Duration(p.executedCost.Load()) }
 
 // applyBlock removes the entries that block executed or ruled out. It reads no state.
 func (p *Pool) applyBlock(block *execution.Block) {

@@ -70,6 +70,10 @@ func (p *Pool) computeForwardingLimit() (limit time.Duration, isLimited bool) {
 	if c.oldestAge < p.capacity.Window/2 || !slices.ContainsFunc(latest, func(block recentBlock) bool { return block.isFull }) {
 		return 0, false
 	}
+	// A node that is this far behind would rank its submissions against transactions that were executed long ago.
+	if time.Duration(p.payloads.finalizedHeight-p.payloads.executedHeight)*p.capacity.BlockInterval > maxQueueAge+p.capacity.Window {
+		return 0, false
+	}
 	for _, block := range c.blocks {
 		limit += block.localCost
 	}

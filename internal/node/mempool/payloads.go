@@ -3,6 +3,7 @@ package mempool
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -94,9 +95,12 @@ func (p *Pool) IsBehind(networkHeight protocol.Height) bool {
 func (p *Pool) DiscardProposals() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := p.config.Now()
-	if slices.ContainsFunc(p.local.entries, func(e *Entry) bool { return now.Sub(e.submission.admittedAt) >= p.capacity.Window }) {
-		p.congestion.drain.recoveryTime = maxRecoveryTime
+	now, longestWait := p.config.Now(), time.Duration(0)
+	for _, e := range p.local.entries {
+		longestWait = max(longestWait, now.Sub(e.submission.admittedAt))
+	}
+	if c := &p.congestion; longestWait >= p.capacity.Window && (c.oldestAge < p.capacity.Window/2 || c.drain.recoveryTime > 0) {
+		p.congestion.drain.startRecovery(longestWait, p.local.weight)
 		p.followsOutage.Store(true)
 	}
 	p.saturation.StartTerm(p.payloads.getKnownHeight())

@@ -117,6 +117,7 @@ type Pool struct {
 	isCongested, followsOutage atomic.Bool
 	// backlogHeight is the lowest executed height at which there is no backlog.
 	backlogHeight atomic.Uint64
+	executedCost  atomic.Int64
 
 	// Consensus and ticks use directLocks. clientLocks and peerLocks have separate gates, so neither input queues behind the other.
 	directLocks, clientLocks, peerLocks poolLocks

@@ -306,6 +306,63 @@ func TestBacklogOfAnOutageCausesRefusalsOnlyIfItDoesNotDrain(t *testing.T) {
 	}
 }
 
+// Other entry nodes fill the blocks, so this node's backlog does not shrink.
+func TestBacklogMayGrowForAWhileAfterAnOutage(t *testing.T) {
+	const cost, offeredPerBlock, outageBlockCount = 2 * time.Millisecond, 10, 50
+	node := newModelNode(t, 3)
+	node.teachCosts(cost)
+	countRefusals := func(blockCount int, blockTip int64) (refusedCount int) {
+		for range blockCount {
+			for _, raw := range node.newTransactions(offeredPerBlock, newSender, 1, cost) {
+				if _, err := node.path.Submit(mempool.Client{}, raw); err != nil {
+					refusedCount++
+				}
+			}
+			node.commitFullBlocks(blockInterval, blockTip)
+		}
+		return refusedCount
+	}
+	require.Zero(t, countRefusals(outageBlockCount, 0))
+	node.leaders = node.leaders[1:]
+	node.advanceTime(0)
+	require.Zero(t, countRefusals(outageBlockCount, 1))
+	require.Positive(t, countRefusals(3, 1), "the backlog has doubled")
+}
+
+func TestSlowLeaderCausesNoRefusalOnAnIdleMachine(t *testing.T) {
+	const cost = 30 * time.Millisecond
+	for executionTime, isRefused := range map[time.Duration]bool{blockInterval / 5: false, blockInterval / 2: true} {
+		node := newModelNode(t, 3)
+		node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+		for range 60 { // The leader acknowledges so late that the window is full.
+			child := node.newChild(node.tip.Height - min(node.tip.Height, protocol.Height(node.capacity.Window/cost)-2))
+			child.Transactions = [][]byte{node.newTransaction(newSender, 1, cost)}
+			node.chain.Execute(node.finalizePayload(child), executionTime)
+			node.advanceTime(blockInterval)
+		}
+		require.True(t, node.path.IsCongested())
+		require.Equal(t, isRefused, node.path.GetStatus().IsRefusing, "execution time %s", executionTime)
+	}
+}
+
+func TestNodeThatIsFarBehindHoldsBackNoSubmission(t *testing.T) {
+	const cost = 50 * time.Millisecond
+	node := newModelNode(t, 3)
+	node.teachCosts(cost)
+	for _, raw := range node.newTransactions(1000, newSender, 1, cost) {
+		node.submitTransaction(raw)
+	}
+	node.commitFullBlocks(time.Second, 1)
+	submitted := node.path.ListUnordered(0)
+	_, held, _ := node.path.SplitBacklog(submitted)
+	require.NotEmpty(t, held)
+	for range 30 {
+		node.finalizePayload(node.newChild(node.tip.Height))
+	}
+	_, held, _ = node.path.SplitBacklog(submitted)
+	require.Empty(t, held)
+}
+
 func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 	const cost, offeredPerBlock, maxBacklog = time.Millisecond, 200, 2500
 	for firstTip, endTip := range map[int64]int64{100: 140, 10: 60} {

@@ -170,6 +170,9 @@ func (p *LeaderPool) ObserveLeaders(uint64) {
 // CountLateTransactions returns how often this node has sent a transaction to witnesses.
 func (p *LeaderPool) CountLateTransactions() uint64 { return p.monitor.CountLateTransactions() }
 
+// GetExecutionExcess implements duty.Execution.
+func (p *LeaderPool) GetExecutionExcess() time.Duration { return p.monitor.GetExecutionExcess() }
+
 // selectAcknowledgement makes the window follow this leader's execution, which validation slows down. Otherwise the fastest
 // f+1 validators would set the pace, and the leader would fall behind in every overload of machines below the rates.
 // While blocks have room, a short lag withholds nothing.
@@ -184,7 +187,7 @@ func (p *LeaderPool) selectAcknowledgement(latest, executed protocol.CertifiedCh
 func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	duties := duty.NewTracker(duty.Config{
 		Self: epoch.Self, Pins: epoch.Pins, Anchors: epoch.Anchors, Changes: epoch.Changes, Acknowledgements: epoch.Acknowledgements,
-		GetTransactionWait: p.monitor.GetWait, GetExecutionExcess: p.monitor.GetExecutionExcess, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
+		GetTransactionWait: p.monitor.GetWait, Execution: p, NextLeaders: p.config.NextLeaders, GetNetworkHeight: p.config.GetNetworkHeight,
 	})
 	application := &ordering.Application{
 		Network: epoch.Network, Log: epoch.Log, Pins: epoch.Pins, Anchors: epoch.Anchors, Mempool: p, Executor: epoch.Executor,
