@@ -23,6 +23,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/audit/replay"
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/devnet/layout"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
@@ -92,8 +93,8 @@ func (r recordedDevnet) requireSuperfinalProofs(devnet *runningDevnet) {
 	}
 }
 
-// activateCurrentRules returns once the rules apply.
-func (d *runningDevnet) activateCurrentRules() {
+// activateCurrentRules proposes the change with limitFlags, and returns once the rules apply.
+func (d *runningDevnet) activateCurrentRules(limitFlags ...string) {
 	var operators []*operator
 	for index := range 4 {
 		operators = append(operators, &operator{t: d.t, configPath: d.getConfigPath(index)})
@@ -103,7 +104,7 @@ func (d *runningDevnet) activateCurrentRules() {
 	}
 	node := d.dialValidator(0)
 	require.Less(d.t, waitForStatus(d.t, node, func(pinapi.NodeStatus) bool { return true }).RulesVersion, uint32(protocol.CurrentRulesVersion))
-	change := operators[0].proposeChange("--rules-version", fmt.Sprint(protocol.CurrentRulesVersion), "--transaction-bytes", "1572864")
+	change := operators[0].proposeChange(append(limitFlags, "--rules-version", fmt.Sprint(protocol.CurrentRulesVersion))...)
 	// If its recorded port is in use, the validator with the replaced key is unreachable for the probe.
 	operators[0].waitForCheck(change, `Ready +[34] of 4`)
 	change.addSignatures(operators[1:]...)
@@ -123,6 +124,27 @@ func TestKilledDevnetOfTheSecondReleaseResumesAndReplays(t *testing.T) {
 
 func TestKilledDevnetOfTheThirdReleaseResumesAndReplays(t *testing.T) {
 	checkUpgrade(t, "testdata/devnet-dc017e0.tar.zst")
+}
+
+// The stored blocks have rules version 4.
+func TestKilledDevnetOfTheFourthReleaseResumesAndReplays(t *testing.T) {
+	runInParallel(t)
+	recorded := extractDevnet(t, "testdata/devnet-e5b9a898.tar.zst")
+	for index := range 4 { // This release marks its directories, so the extracted ones count as a backup.
+		runProgram(t, "pinchain", "recover", "resume-from-backup", "--config", (&runningDevnet{directory: layout.Directory(recorded.directory)}).getConfigPath(index))
+	}
+	devnet := startDevnet(t, recorded.directory)
+	devnet.runCommand("sim", "set", "--block-interval", "300ms", "--fork-rate", "0")
+	devnet.activateCurrentRules()
+	recorded.requireHistory(devnet, devnet.repayLoan())
+}
+
+// repayLoan returns the verified receipt of a small repayment.
+func (d *runningDevnet) repayLoan() *types.Receipt {
+	hash := common.HexToHash(transactionHashPattern.FindString(d.runCommand("lend", "repay", "1")))
+	receipt, err := d.dialValidator(0).GetVerifiedReceipt(d.t.Context(), hash)
+	require.NoError(d.t, err)
+	return receipt
 }
 
 // upgradeContract waits for the depth of the paid payout. It reissues the other, which was unpaid at the kill and which
@@ -183,19 +205,15 @@ func checkUpgrade(t *testing.T, archivePath string) {
 	devnet := startDevnet(t, recorded.directory, "--custodian")
 
 	// A loan of the old contract is repaid, and a new deposit is credited.
-	repayment := common.HexToHash(transactionHashPattern.FindString(devnet.runCommand("lend", "repay", "1")))
+	receipt := devnet.repayLoan()
 	outpoint := outpointPattern.FindString(devnet.runCommand("sim", "pay", externalAddressPattern.FindString(devnet.runCommand("lend", "address")), "1"))
 	devnet.runCommand("sim", "set", "--block-interval", "300ms", "--fork-rate", "0")
 	devnet.runCommand("lend", "claim", outpoint, "--wait", "--timeout", waitTimeout.String())
-	receipt, err := devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
-	require.NoError(t, err)
 	require.Greater(t, receipt.EffectiveGasPrice.Uint64(), protocol.GetCurrentRules().MinBaseFee)
 
-	devnet.activateCurrentRules()
+	devnet.activateCurrentRules("--transaction-bytes", "1572864")
 	devnet.upgradeContract()
-	repayment = common.HexToHash(transactionHashPattern.FindString(devnet.runCommand("lend", "repay", "1")))
-	receipt, err = devnet.dialValidator(0).GetVerifiedReceipt(t.Context(), repayment)
-	require.NoError(t, err)
+	receipt = devnet.repayLoan()
 
 	// The second payout was unpaid at the kill, and a new one follows the upgrade.
 	devnet.runCommand("lend", "release", outpoint, payeeAddress, "--wait")
@@ -205,19 +223,28 @@ func checkUpgrade(t *testing.T, archivePath string) {
 	require.NoError(t, err)
 	require.NotRegexp(t, "state file is unusable|a deposit is stolen", string(custodianLog))
 
-	// Validator 3 was killed first, so it has to fetch blocks of the old rules.
-	validatorIndexes := []int{0, 3}
-	for _, index := range validatorIndexes {
+	for _, index := range checkedValidatorIndexes {
+		requireScriptIndex(t, devnet.dialValidator(index), parseOutpoint(t, outpoint))
+	}
+	recorded.requireHistory(devnet, receipt)
+}
+
+// Validator 3 was killed first, so it has to fetch blocks of the old rules.
+var checkedValidatorIndexes = []int{0, 3}
+
+// requireHistory checks the recorded receipts and proofs, stops devnet, and replays it from genesis up to the block of receipt.
+func (r recordedDevnet) requireHistory(devnet *runningDevnet, receipt *types.Receipt) {
+	t := devnet.t
+	for _, index := range checkedValidatorIndexes {
 		node := devnet.dialValidator(index)
 		waitForStatus(t, node, func(status pinapi.NodeStatus) bool { return status.SuperfinalHeight >= receipt.BlockNumber.Uint64() })
-		recorded.requireReceipts(t, node)
-		requireScriptIndex(t, node, parseOutpoint(t, outpoint))
+		r.requireReceipts(t, node)
 	}
 	require.Contains(t, devnet.runCommand("verify"), "agrees with the external chain")
-	recorded.requireSuperfinalProofs(devnet)
+	r.requireSuperfinalProofs(devnet)
 
 	require.NoError(t, devnet.stop(syscall.SIGTERM))
-	for _, index := range validatorIndexes {
+	for _, index := range checkedValidatorIndexes {
 		reportPath := filepath.Join(t.TempDir(), "report.json")
 		runProgram(t, "pinchain", "replay", "--config", devnet.getConfigPath(index), "--report", reportPath)
 		var result replay.Result

@@ -2,6 +2,7 @@
 # Records the stored devnet of upgrade_test.go: loans, payouts, a deep reorg, a replaced key if the release has epochs, and a kill under load.
 # Usage: record-devnet.sh RELEASED_PINCHAIN ARCHIVE.tar.zst
 # It needs cast, curl, jq and zstd. Run it with the clock set years back: nodes do not resume a chain whose last block is in their future.
+# To do so without root, build the release with -overlay, and a time.go in which Now subtracts the years.
 set -euo pipefail
 pinchain=$(realpath "$1") archive=$(realpath "$2") scratch=$(mktemp -d)
 payee=bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080
@@ -46,7 +47,7 @@ if "$pinchain" help | grep -q '^  network'; then
   for index in 0 2 3; do run_network $index sign change.json $index.signature --hash "$hash"; done
   run_network 0 submit change.json ./*.signature
 fi
-# This creation code hashes 32 KB 16 times. The work meter would fail it at this gas limit.
+# This creation code hashes 32 KB 16 times. The current prices would fail it at this gas limit.
 cast send --private-key "$(cat devnet/accounts/3.key)" --gas-limit 160000 --create "0x$(printf '6180005f20%.0s' {1..16})" --json |
   jq -r .transactionHash >>acknowledged.txt
 
