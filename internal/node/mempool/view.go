@@ -40,6 +40,9 @@ func (v *View) ListUnexecuted(tip *protocol.SealedPayload) (payloads []*protocol
 	return payloads, tip.Height == v.Head.Height()+protocol.Height(len(payloads))
 }
 
+// GetNetworkHeight returns the height that f+1 validators have executed.
+func (v *View) GetNetworkHeight() protocol.Height { return v.pool.config.GetNetworkHeight() }
+
 // FindEncoding returns nil unless raw is pooled.
 func (v *View) FindEncoding(raw []byte) *Entry { return v.pool.table.findEncoding(raw) }
 

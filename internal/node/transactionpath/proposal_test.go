@@ -160,6 +160,20 @@ func TestLateTransactionsDoNotExtendTheLeadOfTheTipList(t *testing.T) {
 	require.InDelta(t, lateCount/2, next.CountTipEntries(), 2)
 }
 
+func TestLateTransactionOfAnUnexecutedPayloadOfAnotherLeaderIsProposedAgain(t *testing.T) {
+	node := newModelNode(t, 0)
+	late, other := node.newTransaction(newSender, 9, lightCost), node.newTransaction(newSender, 9, lightCost)
+	node.forwardTransactions(1, other)
+	node.queueTransactions(mempool.KindRelayed, 2, late)
+	node.validateQueued()
+	acknowledgedHeight := node.tip.Height
+	inherited := node.newChild(acknowledgedHeight)
+	inherited.Transactions = [][]byte{node.newTransaction(newSender, 0, 220*time.Millisecond), late, other}
+	node.finalizePayload(inherited)
+	require.Equal(t, [][]byte{late}, node.proposePayload(acknowledgedHeight).Transactions)
+	require.Empty(t, node.proposePayload(acknowledgedHeight).Transactions, "the leader knows the work of its own payload")
+}
+
 func TestCostlyTransactionsNeitherStarveNorAreStarved(t *testing.T) {
 	const costliest = 220 * time.Millisecond
 	countBlocksUntilExecution := func(node *modelNode, awaited []byte, addLoad func()) (count int) {

@@ -10,7 +10,7 @@
 //   - A wait counts only blocks that were proposed after the relay could have reached the current leader.
 //   - A block counts only if the transaction and its sender's lower nonces were valid from the block's acknowledged height on.
 //   - A wait restarts if another version uses one of the sender's lower nonces.
-//   - A block counts only if it acknowledges the payloads of all earlier leaders.
+//   - A block with room counts only if it acknowledges the payloads of all earlier leaders.
 //   - No clock adds to a wait, so a validator's own pause or execution lag causes no complaint.
 package inclusion
 

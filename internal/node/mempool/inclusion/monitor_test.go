@@ -230,6 +230,17 @@ func TestBlockCountsOnlyIfItAcknowledgesThePayloadsOfEarlierLeaders(t *testing.T
 	require.Positive(t, h.GetWait())
 }
 
+func TestLowerTipsCountBeforeThePayloadsOfEarlierLeadersAreAcknowledged(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	h.addEmptyBlocks(10)
+	h.leader, h.acknowledgementLag = 5, 10
+	h.runTick()
+	h.addEmptyBlocks(relayLeadBlocks - 1)
+	h.addFullBlocks(4, 0)
+	require.Greater(t, h.GetWait(), leadership.InclusionDeadline)
+}
+
 func TestRelaysAfterTheFirstBatchWaitForABlockThatDoesNotExcuseThem(t *testing.T) {
 	h := newHarness(t)
 	h.addFullBlocks(2, ordinaryTip)

@@ -89,8 +89,8 @@ type witnessedSet struct {
 	byAddress map[common.Address]*witnessedSender
 	// byEncoding saves the sender recovery of a transaction that is declared late again.
 	byEncoding map[string]*witnessedTransaction
-	// inheritedHeight is the highest height that an earlier leader may have proposed. Such a payload may hold any
-	// transaction behind work that the current leader cannot estimate, so a block counts only if it acknowledges that height.
+	// inheritedHeight is the highest height that an earlier leader may have proposed. The current leader cannot estimate the
+	// work of such a payload, so it may leave room in a block that does not acknowledge that height. It can still order its own entries.
 	inheritedHeight protocol.Height
 	// hasAdditions is set by a new transaction, until a relay leaves none behind.
 	hasAdditions bool
@@ -150,10 +150,11 @@ func (w *witnessedSet) addBlock(block *execution.Block, facts *blockFacts, isRes
 		return
 	}
 	height, baseFee := block.Height(), mempool.ClampFee(block.BaseFee())
+	isForeseeable := facts.isFull || facts.acknowledgedHeight >= w.inheritedHeight
 	for _, sender := range w.senders {
 		sender.updateValidity(height-1, baseFee, isRestricted)
 		for _, t := range sender.transactions {
-			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= max(t.validHeight, w.inheritedHeight) {
+			if t.firstHeight > 0 && height >= t.firstHeight && facts.acknowledgedHeight >= t.validHeight && isForeseeable {
 				t.addBlock(facts, t.Transaction, t.tip)
 			}
 		}

@@ -21,7 +21,8 @@ type forecast struct {
 
 // forecastAncestors takes the results of speculative execution where they exist, so that a wrong estimate is
 // corrected, and a cut tail proposed again, before its block is finalized. It returns nil if the pool lacks an ancestor.
-func forecastAncestors(view *mempool.View, chain mempool.Chain, parent *protocol.SealedPayload) *forecast {
+// Other leaders have built those up to inheritedHeight.
+func forecastAncestors(view *mempool.View, chain mempool.Chain, parent *protocol.SealedPayload, inheritedHeight protocol.Height) *forecast {
 	ancestors, isComplete := view.ListUnexecuted(parent)
 	if !isComplete {
 		return nil
@@ -31,7 +32,7 @@ func forecastAncestors(view *mempool.View, chain mempool.Chain, parent *protocol
 		if block := chain.FindSpeculatedBlock(ancestor.Hash); block != nil {
 			f.addBlock(block)
 		} else {
-			f.addPayload(ancestor)
+			f.addPayload(ancestor, view.GetNetworkHeight() < ancestor.Height && ancestor.Height <= inheritedHeight)
 		}
 	}
 	return f
@@ -66,8 +67,9 @@ func (f *forecast) addBlock(block *execution.Block) {
 	f.balance, f.lastKnown = block.GetBalance(), block
 }
 
-// addPayload runs the meter of execution on estimates.
-func (f *forecast) addPayload(payload *protocol.SealedPayload) {
+// addPayload runs the meter of execution on estimates. An earlier leader may have put entries behind work that no estimate shows,
+// so until the network has executed its payload, the late entries of that still count as waiting.
+func (f *forecast) addPayload(payload *protocol.SealedPayload, mayHideWork bool) {
 	meter, cursor := f.view.Capacity.BeginPayload(f.balance, &payload.Payload), payload.NewEntryCursor()
 	entries := f.view.ListEntries(payload)
 	for range entries {
@@ -77,6 +79,8 @@ func (f *forecast) addPayload(payload *protocol.SealedPayload) {
 		case e == nil && meter.HasRoom():
 			meter.AddPaid(list, f.view.EstimateUnknown(payload.Transactions[index]))
 		case e == nil || e.Nonce() != f.getSender(e.Sender).Nonce:
+		case meter.HasRoom() && mayHideWork && f.view.IsLate(e):
+			meter.AddPaid(list, f.view.EstimateEntry(e))
 		case meter.HasRoom():
 			f.getSender(e.Sender).Cost += meter.AddPaid(list, f.view.EstimateEntry(e)).Cost
 			f.addEntry(e)

@@ -35,6 +35,9 @@ type Selector struct {
 	mutex sync.Mutex
 	// limitedHeights has the recent heights whose proposals left entries waiting because of the estimates.
 	limitedHeights []protocol.Height
+	// lastTimestamp is that of the last proposal. Other leaders have built the ancestors up to inheritedHeight.
+	lastTimestamp   protocol.Timestamp
+	inheritedHeight protocol.Height
 }
 
 // NewSelector returns a selector of the entries of pool.
@@ -57,6 +60,10 @@ type request struct {
 func (s *Selector) SelectTransactions(parent *protocol.SealedPayload, timestamp protocol.Timestamp, acknowledgedHeight protocol.Height) protocol.TransactionLists {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if parent.Timestamp != s.lastTimestamp {
+		s.inheritedHeight = parent.Height
+	}
+	s.lastTimestamp = timestamp
 	next := request{parent: parent, timestamp: timestamp, acknowledgedHeight: acknowledgedHeight, exempt: s.findExemptEntry(parent)}
 	filled := s.fillPayload(next)
 	if recoverAuthorities(filled.entries, s.pool.GetCapacity()) {
@@ -92,7 +99,7 @@ type selection struct {
 func (s *Selector) fillPayload(next request) *selection {
 	filled := &selection{listBySender: make(map[common.Address]protocol.List)}
 	_ = s.pool.Inspect(func(view *mempool.View) {
-		expected := forecastAncestors(view, s.environment.Chain, next.parent)
+		expected := forecastAncestors(view, s.environment.Chain, next.parent, s.inheritedHeight)
 		if expected == nil {
 			return
 		}
