@@ -31,6 +31,8 @@ const (
 	DelayedAcknowledgements
 	// FalseSaturation sets protocol.Payload.IsSaturated in every proposal.
 	FalseSaturation
+	// PacedPayloads replaces the clients' transactions by the liars' own without a tip, at pacedLoadPercent of the rates.
+	PacedPayloads
 	// drawnPayloadLies has the lies that DrawScenario combines.
 	drawnPayloadLies = FastBlocks<<1 - 1
 )
@@ -41,6 +43,8 @@ const (
 	costlySender = 1 << 48
 	// costlyTimePercent is the CPU time of the costliest code, relative to the same work of the mission mix.
 	costlyTimePercent = 133
+	// pacedLoadPercent is just enough for a claim of saturation to count.
+	pacedLoadPercent = protocol.MinLoadPercent + 1
 	// maxTimestampLag is a second below what voters accept.
 	maxTimestampLag = 9 * time.Second
 	// acknowledgementDelayBlocks is the longest delay with which a leader keeps its term in the three regions.
@@ -57,6 +61,9 @@ func (m lyingMempool) SelectTransactions(parent *protocol.SealedPayload, timesta
 	p, lies := m.process, m.process.host.payloadLies
 	switch {
 	case lies&Censorship != 0:
+	case lies&PacedPayloads != 0:
+		work := p.network.GetCapacity(p.config.BlockInterval).ComputeWork(p.config.BlockInterval * pacedLoadPercent / 100)
+		lists[protocol.TipList] = [][]byte{p.ledger.NewTransaction(mempooltest.Transaction{Sender: p.workload.allocateSender(), Work: protocol.Work{Total: work.Total}})}
 	case p.host.poolLiar != nil:
 		lists[protocol.TipList] = p.selectFalseTransactions()
 	default:

@@ -322,6 +322,10 @@ func listPathCases() map[string]pathCase {
 		"false saturation excuses no censorship": {
 			scenario: newMission(8*second, nil, newLiars(8*second, simulation.Censorship|simulation.FalseSaturation)), check: requireP99("users", 0, 4*second),
 		},
+		"false saturation excuses no tipless work at the lowest throughput": {
+			scenario: newMission(12*second, nil, newLiars(12*second, simulation.PacedPayloads|simulation.FalseSaturation)),
+			check:    requireAll(requireNoFailure("users"), requireP99("users", 0, 4*second)), knownFailure: "property 2|p99 of users exceeds 4s .* 0 failed",
+		},
 		"49 costly liars of 150": {
 			scenario: newCluster(20*second, fault{
 				From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector,
