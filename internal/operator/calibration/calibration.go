@@ -14,6 +14,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -133,9 +134,13 @@ func openChain(directory string, workloads []workload) (*temporaryChain, error) 
 func (c *temporaryChain) executeBlock(ctx context.Context, callee common.Address, workload workload) (protocol.Work, time.Duration, error) {
 	payload := c.last.NewChild(c.last.Timestamp + protocol.Timestamp(2*blockInterval.Milliseconds()))
 	payload.AcknowledgedHeight = c.last.Height
+	recipient, data := &callee, []byte(nil)
+	if workload.initCode != nil {
+		recipient, data = nil, program.New().Append(workload.initCode).Call(nil, callee, 0, 0, 0, 0, 0).Bytes()
+	}
 	for range workload.transactionCount {
 		raw, err := types.MustSignNewTx(c.keys[c.transactionCount%senderCount], c.signer, &types.DynamicFeeTx{
-			Nonce: c.transactionCount / senderCount, Gas: workload.gasLimit, GasFeeCap: big.NewInt(params.Ether), To: &callee,
+			Nonce: c.transactionCount / senderCount, Gas: workload.gasLimit, GasFeeCap: big.NewInt(params.Ether), To: recipient, Data: data,
 		}).MarshalBinary()
 		if err != nil {
 			return protocol.Work{}, 0, err
