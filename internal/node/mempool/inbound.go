@@ -32,9 +32,18 @@ type Source struct {
 // RenewPooled renews those of encodings that are pooled, and returns the indexes of those that need validation.
 // getSource takes an index of encodings.
 func (p *Pool) RenewPooled(encodings [][]byte, getSource func(index int) Source) (missing []int) {
+	return p.renewPooled(p.peerLocks, encodings, getSource)
+}
+
+// RenewQueued is RenewPooled for a validation worker, which must not wait behind the messages of all peers.
+func (p *Pool) RenewQueued(encodings [][]byte, getSource func(index int) Source) (missing []int) {
+	return p.renewPooled(p.validationLocks, encodings, getSource)
+}
+
+func (p *Pool) renewPooled(locks poolLocks, encodings [][]byte, getSource func(index int) Source) (missing []int) {
 	fingerprints, missing := p.table.computeFingerprints(encodings), make([]int, 0, len(encodings))
-	p.peerLocks.table.Lock()
-	defer p.peerLocks.table.Unlock()
+	locks.table.Lock()
+	defer locks.table.Unlock()
 	now := p.config.Now()
 	for index, fingerprint := range fingerprints {
 		e := p.table.entryByFingerprint[fingerprint]
@@ -95,7 +104,7 @@ func (p *Pool) AdmitReceived(batch []Received) error {
 	for index, received := range batch {
 		addresses[index] = received.Sender
 	}
-	return p.accessSenders(p.peerLocks, addresses, func(senders []SenderState) error {
+	return p.accessSenders(p.validationLocks, addresses, func(senders []SenderState) error {
 		now := p.config.Now()
 		for index, received := range batch {
 			p.admitFromPeer(received, senders[index], now)

@@ -50,6 +50,13 @@ func (p *Pool) FinalizePayload(payload *protocol.SealedPayload) {
 	p.backlogHeight.Store(uint64(max(payload.Height, maxUnexecutedBlocks) - maxUnexecutedBlocks))
 }
 
+// GetFinalizedHeight returns that of the last finalized payload.
+func (p *Pool) GetFinalizedHeight() protocol.Height {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.payloads.finalizedHeight
+}
+
 // HasBacklog implements Load.
 func (p *Pool) HasBacklog() bool {
 	return uint64(p.environment.Chain.Head().Load().Height()) < p.backlogHeight.Load()

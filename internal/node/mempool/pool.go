@@ -119,8 +119,8 @@ type Pool struct {
 	backlogHeight atomic.Uint64
 	executedCost  atomic.Int64
 
-	// Consensus and ticks use directLocks. clientLocks and peerLocks have separate gates, so neither input queues behind the other.
-	directLocks, clientLocks, peerLocks poolLocks
+	// Consensus and ticks use directLocks. The others have separate gates, so clients, peers' messages and their validation do not queue behind each other.
+	directLocks, clientLocks, peerLocks, validationLocks poolLocks
 	// sweptAt is used only by Tick.
 	sweptAt time.Time
 
@@ -151,7 +151,8 @@ func New(config Config, environment Environment) *Pool {
 		table: newTable(), local: &quota{limit: maxLocalWeight, shared: new(int)}, estimator: newEstimator(),
 		payloads: payloadTracker{fingerprintsByHash: make(map[common.Hash][]uint64)},
 	}
-	p.directLocks, p.clientLocks, p.peerLocks = poolLocks{head: &p.headMutex, table: &p.mutex}, p.newGatedLocks(), p.newGatedLocks()
+	p.directLocks = poolLocks{head: &p.headMutex, table: &p.mutex}
+	p.clientLocks, p.peerLocks, p.validationLocks = p.newGatedLocks(), p.newGatedLocks(), p.newGatedLocks()
 	p.EnterEpoch(config.Network)
 	return p
 }

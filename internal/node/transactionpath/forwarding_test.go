@@ -145,7 +145,7 @@ func TestOnlyALeaderValidatesForwardedTransactions(t *testing.T) {
 
 	node.leaders = []quorum.ValidatorIndex{1}
 	node.advanceTime(0)
-	require.False(t, node.path.receiver.IsBacklogged(), "the time before the term")
+	require.False(t, node.path.receiver.IsSaturated(), "the time before the term")
 	node.validateQueued()
 	require.True(t, node.isPooled(early))
 	require.Equal(t, 1, node.path.GetStatus().PeerTransactionCount)
@@ -417,15 +417,37 @@ func TestCreditAndSaturationFollowTheValidation(t *testing.T) {
 	node.queueTransactions(mempool.KindForwarded, 1, backlog...)
 	node.queueTransactions(mempool.KindCreditRequest, 1, nil)
 	require.Len(t, node.jobs, 4, "a repetition is not queued")
-	require.False(t, node.path.receiver.IsBacklogged())
+	require.False(t, node.path.receiver.IsSaturated())
 	node.runJob()
 	node.advanceTime(blockInterval)
 	require.Empty(t, node.sent)
-	require.True(t, node.path.receiver.IsBacklogged())
+	require.True(t, node.path.receiver.IsSaturated())
 	node.runJob()
 	require.Len(t, node.sent, 1, "the credit follows half of the backlog")
 	node.validateQueued()
-	require.False(t, node.path.receiver.IsBacklogged())
+	require.False(t, node.path.receiver.IsSaturated())
+}
+
+func TestSlowValidationOfShortBatchesIsSaturation(t *testing.T) {
+	for delay, isSaturated := range map[time.Duration]bool{199 * time.Millisecond: false, 200 * time.Millisecond: true} {
+		node := newModelNode(t, 0)
+		node.queueTransactions(mempool.KindForwarded, 1, node.newTransaction(newSender, 1, lightCost))
+		node.advanceTime(delay)
+		node.runJob()
+		require.Equal(t, isSaturated, node.path.receiver.IsSaturated(), "after %s", delay)
+		node.advanceTime(3 * blockInterval)
+		require.False(t, node.path.receiver.IsSaturated(), "three blocks later")
+	}
+}
+
+func TestLeaderIsSaturatedWhileItsExecutionIsAWindowBehind(t *testing.T) {
+	node := newTestNode(t)
+	parent := node.GetHeadPayload()
+	for nonce := range uint64(7) {
+		require.False(t, node.path.isSaturated())
+		parent = node.finalizeChild(parent, node.signTransfer(0, nonce))
+	}
+	require.True(t, node.path.isSaturated())
 }
 
 func TestCreditCountsTheEntryNodesThatResend(t *testing.T) {

@@ -183,6 +183,12 @@ func (p *LeaderPool) selectAcknowledgement(latest, executed protocol.CertifiedCh
 	return executed
 }
 
+// isSaturated reports whether this leader's validation or execution is behind. On machines far below the rates, the window fills only
+// after seconds, and transactions would be late meanwhile in blocks with room.
+func (p *LeaderPool) isSaturated() bool {
+	return p.receiver.IsSaturated() || p.IsBehind(p.GetFinalizedHeight())
+}
+
 // NewOrdering implements Path.
 func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 	duties := duty.NewTracker(duty.Config{
@@ -195,7 +201,7 @@ func (p *LeaderPool) NewOrdering(epoch Epoch) Ordering {
 		GetAcknowledgement: func() protocol.CertifiedCheckpoint {
 			return p.selectAcknowledgement(epoch.Acknowledgements.GetAcknowledgement(), epoch.GetCertified())
 		},
-		IsSaturated: p.receiver.IsBacklogged, IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
+		IsSaturated: p.isSaturated, IsFollower: int(epoch.Self) >= epoch.Network.ValidatorSet.Size(),
 	}
 	return Ordering{Application: application, FindOldestDuty: duties.FindOldestDuty}
 }

@@ -12,9 +12,10 @@ type item struct {
 	raw         []byte
 	fingerprint uint64
 	// hint is empty if the peer sent none.
-	hint []byte
-	from quorum.ValidatorIndex
-	kind mempool.MessageKind
+	hint       []byte
+	from       quorum.ValidatorIndex
+	kind       mempool.MessageKind
+	receivedAt time.Time
 }
 
 // queueClass separates the transactions that share a peer's part of the validation equally.

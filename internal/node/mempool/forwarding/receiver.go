@@ -19,6 +19,9 @@ import (
 // to mempool.MaxBatchWeight. A shorter batch follows its predecessor after maxMergeDelay times the network's load.
 const maxMergeDelay = 20 * time.Millisecond
 
+// maxValidationDelay is the time that witnesses allow for the way of a relay into the pool.
+const maxValidationDelay = 200 * time.Millisecond
+
 var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender hint")
 
 // Receiver is the side of the leader. It is safe for concurrent use.
@@ -38,13 +41,16 @@ type Receiver struct {
 	peers []peer
 	// waiting has the peers with items in the order of their turns.
 	waiting []*peer
-	// isLeading dates from the last tick.
-	isLeading bool
+	// isLeading dates from the last tick. leadingSince is the time of the tick that set it.
+	isLeading    bool
+	leadingSince time.Time
 	// queuedWeight is that of all queues. Each of pendingJobCount jobs will take a batch of it.
 	queuedWeight, pendingJobCount int
 	nextMergeAt                   time.Time
 	// queuedSince is the time since which queuedWeight has been positive, or nil. Consensus reads it without the mutex.
 	queuedSince atomic.Pointer[time.Time]
+	// saturatedUntil is nil, or follows the last validation that has delayed a transaction.
+	saturatedUntil atomic.Pointer[time.Time]
 }
 
 // NewReceiver returns a receiver that fills pool.
@@ -65,6 +71,7 @@ func (r *Receiver) EnterEpoch(network *protocol.Network) {
 // ReceiveBatch queues the result of mempool.SplitMessage for a validator's message of mempool.KindForwarded or
 // mempool.KindRelayed. It does not block. An invalid transaction is reported later, to Environment.ReportInvalid.
 func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.MessageKind, encodings [][]byte, hints []byte) {
+	now := r.config.Now()
 	missing := r.pool.RenewPooled(encodings, func(int) mempool.Source { return newSource(from, kind) })
 	if len(missing) == 0 {
 		return
@@ -87,7 +94,7 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 		}
 		queue.isQueued[fingerprint] = true
 		// A copy keeps one item from retaining its whole message, which the weight would not count.
-		queued := item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind}
+		queued := item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind, receivedAt: now}
 		if len(hints) > 0 && !source.hasSentWrongHint {
 			queued.hint = slices.Clone(hints[index*senderhint.Size:][:senderhint.Size])
 		}
@@ -111,10 +118,23 @@ func (r *Receiver) addWeight(source *peer, weight int) {
 	}
 }
 
-// IsBacklogged reports whether transactions have awaited validation throughout the last block interval.
-func (r *Receiver) IsBacklogged() bool {
-	since := r.queuedSince.Load()
-	return since != nil && r.config.Now().Sub(*since) >= r.pool.GetCapacity().BlockInterval
+// IsSaturated reports whether transactions have awaited validation throughout the last block interval, or one has recently taken
+// maxValidationDelay to reach the pool. A batch can take the whole queue of a leader whose workers are slow, so the queue alone would
+// show saturation only in some of its blocks.
+func (r *Receiver) IsSaturated() bool {
+	now, since, until := r.config.Now(), r.queuedSince.Load(), r.saturatedUntil.Load()
+	return until != nil && now.Before(*until) || since != nil && now.Sub(*since) >= r.pool.GetCapacity().BlockInterval
+}
+
+// recordDelay follows the validation of batch.
+func (r *Receiver) recordDelay(batch []item) {
+	now, capacity := r.config.Now(), r.pool.GetCapacity()
+	isDelayed := func(since time.Time) bool { return now.Sub(since) >= maxValidationDelay }
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isDelayed(r.leadingSince) && slices.ContainsFunc(batch, func(next item) bool { return isDelayed(next.receivedAt) }) {
+		r.saturatedUntil.Store(new(now.Add(capacity.GetLoadMargin())))
+	}
 }
 
 // Tick starts the validations that are due. It returns the latest time for its next call, or the zero time if it needs none.
@@ -129,6 +149,9 @@ func (r *Receiver) Tick(isLeading bool) (deadline time.Time) {
 		r.dropQueues(func(*peer) bool { return true })
 	case isLeading && !r.isLeading: // The time before the term shows no saturation.
 		r.queuedSince.Store(&now)
+	}
+	if isLeading && !r.isLeading {
+		r.leadingSince = now
 	}
 	r.isLeading = isLeading
 	r.mutex.Unlock()
@@ -204,7 +227,7 @@ func (r *Receiver) renewItems(items []item) (missing []item) {
 	for index, next := range items {
 		encodings[index] = next.raw
 	}
-	for _, index := range r.pool.RenewPooled(encodings, func(index int) mempool.Source { return newSource(items[index].from, items[index].kind) }) {
+	for _, index := range r.pool.RenewQueued(encodings, func(index int) mempool.Source { return newSource(items[index].from, items[index].kind) }) {
 		missing = append(missing, items[index])
 	}
 	return missing
@@ -246,6 +269,7 @@ func (r *Receiver) validateBatch() {
 	if len(repeated) > 0 {
 		r.renewItems(repeated)
 	}
+	r.recordDelay(batch)
 }
 
 // rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.

@@ -49,7 +49,8 @@ func (m *Monitor) estimateWait(submission mempool.Waiting) time.Duration {
 // declareLateSubmissions sends a batch to witnesses once a submission is late. The oldest goes to all validators if its
 // witnesses had no effect, so that omitting a single transaction ends the term.
 func (m *Monitor) declareLateSubmissions(now time.Time) {
-	if now.Sub(m.late.polledAt) < tickInterval || now.Sub(m.late.sentAt) < batchInterval {
+	// A leader's own submissions need no way into its pool, and ranking that pool would delay its proposals.
+	if m.leaders[0] == m.config.Self || now.Sub(m.late.polledAt) < tickInterval || now.Sub(m.late.sentAt) < batchInterval {
 		return
 	}
 	m.late.polledAt = now
@@ -76,7 +77,7 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 }
 
 func (m *Monitor) countWitnesses() int {
-	if m.isLeaderSaturated() {
+	if _, isBusy := m.measureLoad(); isBusy {
 		return minWitnessCount
 	}
 	return max(witnessCount-int(m.pool.GetLoad()*witnessCount), minWitnessCount)
@@ -96,12 +97,15 @@ func (m *Monitor) listWaiting(minAge time.Duration) []mempool.Waiting {
 }
 
 // selectLateItems makes this validator a witness of the returned submissions. Once one is late, the others do not wait to become late,
-// unless the last block excuses them. A witness cannot judge a transaction without its predecessors, so all of a sender's go together.
+// unless the last block excuses them or the network is busy. A witness cannot judge a transaction without its predecessors, so all of a sender's go together.
 func (m *Monitor) selectLateItems(now time.Time) (items []*execution.Transaction) {
 	waiting, isDue, declaredAt := m.listWaiting(0), make(map[common.Address]bool), make(map[common.Hash]time.Time)
+	_, isBusy := m.measureLoad()
 	for _, submission := range waiting {
 		var last counters
-		last.addBlock(m.recentBlocks[len(m.recentBlocks)-1], submission.Transaction, submission.Tip)
+		if !isBusy {
+			last.addBlock(m.recentBlocks[len(m.recentBlocks)-1], submission.Transaction, submission.Tip)
+		}
 		wait, previous := m.estimateWait(submission), m.late.declaredAt[submission.Hash()]
 		if wait+last.getWait() > 0 && now.Sub(previous) >= max(witnessTimeout, wait*2/3) {
 			isDue[submission.Sender] = true

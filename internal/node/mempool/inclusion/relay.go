@@ -20,6 +20,8 @@ const (
 	relayRepeatInterval = 2 * time.Second
 	// maxRelayShares lets a witness relay a sender of about 600 lending transactions a second. The batches of 150 witnesses then fill half of 1 Gbit/s.
 	maxRelayShares = 80
+	// minRelayLoad is the share of the rates that the witnesses may relay however small the blocks are.
+	minRelayLoad = 0.25
 )
 
 func (m *Monitor) mayRelay(now time.Time) bool {
@@ -99,14 +101,14 @@ func (m *Monitor) listDueRelays(now time.Time) (queues [][]*witnessedTransaction
 // A wait starts with its relay, so the leader must receive and validate the batches of all witnesses within relayTimeout,
 // however large the backlog is. Together they may relay the work of minWitnessCount+1 copies of a full load. A witness saves
 // its share of witnessTimeout for the nonces of a busy sender, but not for a new leader, to which all witnesses relay at once.
-// A saturated leader validates less than one full load, so it gets no more than that.
+// The leader of a busy network validates no more than its blocks hold, so it gets only that much.
 func (m *Monitor) selectRelayBatch(queues [][]*witnessedTransaction, now time.Time) (batch []*witnessedTransaction, hasMore bool) {
 	m.relayShareUsedUntil = slices.MaxFunc([]time.Time{
 		m.relayShareUsedUntil, now.Add(-batchInterval - witnessTimeout), m.leaderChangedAt.Add(-batchInterval),
 	}, time.Time.Compare)
-	copyCount := time.Duration(minWitnessCount + 1)
-	if m.isLeaderSaturated() {
-		copyCount = 1
+	allowedLoad := float64(minWitnessCount + 1)
+	if load, isBusy := m.measureLoad(); isBusy {
+		allowedLoad = max(load, minRelayLoad)
 	}
 	m.environment.Random.Shuffle(len(queues), reflect.Swapper(queues))
 	for m.relayShareUsedUntil.Before(now) && len(queues) > 0 {
@@ -114,7 +116,7 @@ func (m *Monitor) selectRelayBatch(queues [][]*witnessedTransaction, now time.Ti
 		if batch, queues = append(batch, next[0]), queues[1:]; len(next) > 1 {
 			queues = append(queues, next[1:])
 		}
-		accrualTime := m.pool.EstimateForwardingCost(next[0].Transaction) * time.Duration(min(len(m.origins), maxRelayShares)) / copyCount
+		accrualTime := time.Duration(float64(m.pool.EstimateForwardingCost(next[0].Transaction)) * float64(min(len(m.origins), maxRelayShares)) / allowedLoad)
 		// Costly transactions take no longer to validate, and must not end a batch after few entry nodes.
 		m.relayShareUsedUntil = m.relayShareUsedUntil.Add(min(accrualTime, batchInterval/witnessCount))
 	}

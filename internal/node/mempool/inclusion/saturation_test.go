@@ -52,19 +52,43 @@ func TestSaturatedLeaderHasLongerToValidateAHighTip(t *testing.T) {
 func TestSaturatedLeaderGetsFewerRelays(t *testing.T) {
 	countItems := func(isSaturated bool) (drawnCount, relayedCount int) {
 		h := newHarness(t)
-		h.estimatedCost = time.Millisecond
+		h.estimatedCost = 100 * time.Microsecond
 		h.addLoadedBlocks(isSaturated, 50, 50)
 		var backlog []spec
-		for range 300 {
+		for range 2000 {
 			backlog = append(backlog, spec{Sender: h.allocateSender()})
 		}
 		h.declareLate(backlog...)
-		return h.countWitnesses(), len(h.sent[0].items)
+		for _, message := range h.sent {
+			relayedCount += len(message.items)
+		}
+		return h.countWitnesses(), relayedCount
 	}
 	witnesses, relays := countItems(false)
 	saturatedWitnesses, saturatedRelays := countItems(true)
 	require.Equal(t, []int{witnessCount, minWitnessCount}, []int{witnesses, saturatedWitnesses})
-	require.InDelta(t, relays/4, saturatedRelays, 1)
+	require.InDelta(t, relays/16, saturatedRelays, 1)
+}
+
+func TestBusyExecutionLimitsLateBatchesToTheLateSubmissions(t *testing.T) {
+	for executionTime, expectedCount := range map[time.Duration]int{blockInterval / 2: 2, blockInterval * 7 / 10: 1} {
+		h := newHarness(t)
+		h.executionTime = executionTime
+		h.addEmptyBlocks(2)
+		h.submitTransaction()
+		h.addEmptyBlocks(4)
+		h.submitTransaction()
+		h.addEmptyBlocks(1)
+		require.Len(t, h.listSent(mempool.KindLate)[0].items, expectedCount, "execution takes %s", executionTime)
+	}
+}
+
+func TestLeaderDeclaresNoSubmissionLate(t *testing.T) {
+	h := newHarness(t)
+	h.leader = self
+	h.submitTransaction()
+	h.addEmptyBlocks(20)
+	require.Empty(t, h.sent)
 }
 
 func TestFalseClaimOfSaturationExcusesAnOmissionOnlyBriefly(t *testing.T) {
