@@ -27,6 +27,9 @@ const (
 	maxPollInterval = 100 * time.Millisecond
 	// A leader acknowledges a block once it has executed it, and may be toleratedSlowdown times slower than this validator.
 	toleratedSlowdown = 2
+	// A throughput of sufficientLoadPercent of the rates is tolerated. So is one down to protocol.MinLoadPercent whose
+	// execution takes 1/busyDivisor of this validator's time: another leader would not be much faster.
+	sufficientLoadPercent, busyDivisor = 66, 3
 )
 
 // Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.
@@ -52,8 +55,8 @@ type Source interface {
 
 // Execution describes the blocks that this validator has executed. No method may block.
 type Execution interface {
-	// GetExecutedCost returns the chain time in which the paid work of all those blocks accrues.
-	GetExecutedCost() time.Duration
+	// GetExecutionTotals returns the chain time in which the paid work of all those blocks accrues, and the time that they took.
+	GetExecutionTotals() (cost, executionTime time.Duration)
 	// GetExecutionExcess returns how much longer than at the network's rates this validator takes to execute a window.
 	GetExecutionExcess() time.Duration
 }
@@ -78,8 +81,8 @@ type Tracker struct {
 	timers []*timer
 	// polledAt is the last argument of FindOldestDuty, and runningTime the timers' clock at that call, which omits pauses.
 	polledAt, runningTime time.Duration
-	// executedCost is the last result of GetExecutedCost, whose work excuses a late acknowledgement up to excusedUntil.
-	executedCost, excusedUntil time.Duration
+	// totalCost and totalTime are the last results of GetExecutionTotals. They excuse a late acknowledgement up to excusedUntil.
+	totalCost, totalTime, excusedUntil time.Duration
 	// leaders is the result of NextLeaders at that call.
 	leaders []quorum.ValidatorIndex
 
@@ -151,11 +154,12 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 
 // excuseAcknowledgement returns the part of wait that a slow, honest leader does not explain. Such a leader acknowledges only what
 // it has executed, so the wait can reach its time for a whole window, which no voter knows. But the blocks show its throughput:
-// their work excuses the time that it takes at protocol.MinLoadPercent of the rates, and none is saved for later.
+// their work excuses the time that it takes at the lowest tolerated one, and none is saved for later.
 func (t *Tracker) excuseAcknowledgement(wait time.Duration) time.Duration {
-	cost := t.config.Execution.GetExecutedCost()
-	excusedUntil := max(t.excusedUntil, t.runningTime-wait) + (cost-t.executedCost)*100/protocol.MinLoadPercent
-	t.executedCost, t.excusedUntil = cost, min(excusedUntil, t.runningTime)
+	totalCost, totalTime := t.config.Execution.GetExecutionTotals()
+	cost, executionTime := totalCost-t.totalCost, totalTime-t.totalTime
+	excuse := min(max(executionTime*busyDivisor, cost*100/sufficientLoadPercent), cost*100/protocol.MinLoadPercent)
+	t.totalCost, t.totalTime, t.excusedUntil = totalCost, totalTime, min(max(t.excusedUntil, t.runningTime-wait)+excuse, t.runningTime)
 	return min(t.runningTime-t.excusedUntil, wait-toleratedSlowdown*t.config.Execution.GetExecutionExcess())
 }
 

@@ -30,9 +30,11 @@ func (s *fakeSource) SendReport(leader quorum.ValidatorIndex, _ []byte) {
 	s.recipients = append(s.recipients, leader)
 }
 
-type fakeExecution struct{ cost, excess time.Duration }
+type fakeExecution struct{ cost, executionTime, excess time.Duration }
 
-func (e *fakeExecution) GetExecutedCost() time.Duration    { return e.cost }
+func (e *fakeExecution) GetExecutionTotals() (cost, executionTime time.Duration) {
+	return e.cost, e.executionTime
+}
 func (e *fakeExecution) GetExecutionExcess() time.Duration { return e.excess }
 
 // harness is validator 0, which receives a proposal before each poll.
@@ -94,18 +96,29 @@ func TestSlowExecutionExtendsOnlyTheDutyToAcknowledge(t *testing.T) {
 }
 
 func TestThroughputExcusesALateAcknowledgement(t *testing.T) {
-	for loadPercent, isOverdue := range map[time.Duration]bool{protocol.MinLoadPercent: false, protocol.MinLoadPercent * 3 / 4: true} {
-		h, execution := newHarness(), new(fakeExecution)
-		h.tracker.config.Execution, h.acknowledgements.AvailableHeight = execution, 1
-		var wait time.Duration
-		for h.now < 4*time.Second {
-			execution.cost += pollInterval * loadPercent / 100
-			wait = h.pollUntil(h.now).Wait
-		}
-		require.Equal(t, isOverdue, wait > leadership.InclusionDeadline, "wait of %s at %d%% of the rates", wait, loadPercent)
+	for name, test := range map[string]struct {
+		loadPercent, busyPercent time.Duration
+		isOverdue                bool
+	}{
+		"high load on an idle voter":   {70, 10, false},
+		"lowest load on a busy voter":  {protocol.MinLoadPercent, 40, false},
+		"lowest load on an idle voter": {protocol.MinLoadPercent, 20, true},
+		"lower load on a busy voter":   {protocol.MinLoadPercent * 3 / 4, 90, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, execution := newHarness(), new(fakeExecution)
+			h.tracker.config.Execution, h.acknowledgements.AvailableHeight = execution, 1
+			var wait time.Duration
+			for h.now < 4*time.Second {
+				execution.cost += pollInterval * test.loadPercent / 100
+				execution.executionTime += pollInterval * test.busyPercent / 100
+				wait = h.pollUntil(h.now).Wait
+			}
+			require.Equal(t, test.isOverdue, wait > leadership.InclusionDeadline, "wait %s", wait)
 
-		execution.cost += time.Minute
-		require.Equal(t, time.Second, h.pollUntil(h.now+time.Second).Wait, "earlier work must not excuse a later stall")
+			execution.cost += time.Minute
+			require.Equal(t, time.Second, h.pollUntil(h.now+time.Second).Wait, "earlier work must not excuse a later stall")
+		})
 	}
 }
 

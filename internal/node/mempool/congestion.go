@@ -54,6 +54,8 @@ type congestion struct {
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
 	drain  drainMeter
+	// overloadTime is what remains of congestionMemory since usesCapacity was last true. Refusals need it to be positive.
+	overloadTime time.Duration
 	// oldestAge is the highest age of a submission, and waitingCost the cost of those that await a proposal.
 	oldestAge, waitingCost time.Duration
 	// refusedTips has the highest refused tip for each round of the turn list that has a submission of maxQueueAge.
@@ -85,6 +87,9 @@ func (c *congestion) addBlock(block recentBlock) {
 	for c.sumDurations()-c.blocks[0].duration >= congestionMemory {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
+	if c.overloadTime -= block.duration; c.usesCapacity() {
+		c.overloadTime = congestionMemory
+	}
 }
 
 func (c *congestion) sumDurations() (sum time.Duration) {
@@ -98,14 +103,14 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
-// usesCapacity reports whether the recent blocks used half of the rates, or a third of this node's time. Others are
+// usesCapacity reports whether the recent blocks used half of the rates, or two fifths of this node's time. Others are
 // full only because their leader is slow, and do not show an overload of the network.
 func (c *congestion) usesCapacity() bool {
 	var cost, executionTime time.Duration
 	for _, block := range c.blocks {
 		cost, executionTime = cost+block.cost, executionTime+block.executionTime
 	}
-	return max(2*cost, 3*executionTime) >= c.sumDurations()
+	return max(2*cost, 5*executionTime/2) >= c.sumDurations()
 }
 
 // IsCongested implements Load.
@@ -117,8 +122,7 @@ func (p *Pool) FollowsOutage() bool { return p.followsOutage.Load() }
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	wasRefusing := len(c.isHeavy) > 0
-	isDraining := c.drain.closeInterval(p.local.weight, wasRefusing)
+	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
 	p.followsOutage.Store(c.drain.recoveryTime > 0)
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.waitingCost, c.unappliedTime = nil, nil, nil, 0, 0, 0
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
@@ -131,7 +135,7 @@ func (p *Pool) updateRefusals() {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
 		}
 	}
-	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost) || !wasRefusing && !c.usesCapacity() {
+	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost) || c.overloadTime <= 0 {
 		clear(c.refusedTips)
 		clear(c.isHeavy)
 	}

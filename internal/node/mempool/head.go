@@ -107,7 +107,8 @@ func (p *Pool) recordUsage(block *execution.Block) {
 	usage, baseFee := block.GetUsage(), ClampFee(block.BaseFee())
 	recent := recentBlock{duration: p.capacity.ComputeDuration(usage.ElapsedMilliseconds), isFull: p.saturation.AddBlock(p.capacity, block)}
 	recent.cost, recent.executionTime = p.capacity.ComputeCost(usage.Paid), block.ExecutionTime
-	p.executedCost.Add(int64(recent.cost))
+	totalCost, totalTime := p.GetExecutionTotals()
+	p.executionTotals.Store(&executionTotals{totalCost + recent.cost, totalTime + recent.executionTime})
 	p.estimator.decayUsages(recent.duration)
 	payload := p.payloads.findPayload(block.PayloadHash())
 	for index, work := range block.Works {
@@ -129,8 +130,15 @@ func (p *Pool) recordUsage(block *execution.Block) {
 	p.congestion.addBlock(recent)
 }
 
-// GetExecutedCost returns the cost of the paid work in all blocks that the pool has applied. It does not block.
-func (p *Pool) GetExecutedCost() time.Duration { return time.Duration(p.executedCost.Load()) }
+type executionTotals struct{ cost, executionTime time.Duration }
+
+// GetExecutionTotals returns the cost of the paid work in all blocks that the pool has applied, and the time that they took. It does not block.
+func (p *Pool) GetExecutionTotals() (cost, executionTime time.Duration) {
+	if totals := p.executionTotals.Load(); totals != nil {
+		return totals.cost, totals.executionTime
+	}
+	return 0, 0
+}
 
 // applyBlock removes the entries that block executed or ruled out. It reads no state.
 func (p *Pool) applyBlock(block *execution.Block) {

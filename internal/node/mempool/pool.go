@@ -117,7 +117,8 @@ type Pool struct {
 	isCongested, followsOutage atomic.Bool
 	// backlogHeight is the lowest executed height at which there is no backlog.
 	backlogHeight atomic.Uint64
-	executedCost  atomic.Int64
+	// executionTotals is nil before the first block.
+	executionTotals atomic.Pointer[executionTotals]
 
 	// Consensus and ticks use directLocks. The others have separate gates, so clients, peers' messages and their validation do not queue behind each other.
 	directLocks, clientLocks, peerLocks, validationLocks poolLocks

@@ -331,7 +331,7 @@ func TestBacklogMayGrowForAWhileAfterAnOutage(t *testing.T) {
 
 func TestSlowLeaderCausesNoRefusalOnAnIdleMachine(t *testing.T) {
 	const cost = 30 * time.Millisecond
-	for executionTime, isRefused := range map[time.Duration]bool{blockInterval / 5: false, blockInterval / 2: true} {
+	for executionTime, isRefused := range map[time.Duration]bool{blockInterval / 4: false, blockInterval / 2: true} {
 		node := newModelNode(t, 3)
 		node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
 		for range 60 { // The leader acknowledges so late that the window is full.
