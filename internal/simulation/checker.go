@@ -122,11 +122,11 @@ func (c *checker) checkEffect(h *host, effect simplex.Effect) error {
 	case simplex.Send:
 		return c.checkMessage(h, effect.Message)
 	case simplex.Multicast:
-		return c.checkMessage(h, effect.Message)
-	case simplex.Broadcast:
 		if _, isRelayed := effect.Message.(*simplex.ProposalShard); !isRelayed {
 			return c.checkMessage(h, effect.Message)
 		}
+	case simplex.Broadcast:
+		return c.checkMessage(h, effect.Message)
 	case simplex.Deliver:
 		return c.checkCertificate(effect.Segment.Finalization)
 	case simplex.ReportEvidence:

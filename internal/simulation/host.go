@@ -231,9 +231,9 @@ func (p *process) performEffect(effect simplex.Effect) {
 	case simplex.Send:
 		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To)
 	case simplex.Multicast:
-		p.sendMessage(p.host, p.falsifyMessage(effect.Message), effect.To...)
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), p.selectRecipients(effect.Message, effect.To...)...)
 	case simplex.Broadcast:
-		p.sendMessage(p.host, p.falsifyMessage(effect.Message), p.selectRecipients(effect.Message)...)
+		p.sendMessage(p.host, p.falsifyMessage(effect.Message), p.selectRecipients(effect.Message, allPeers)...)
 	case simplex.WriteLog:
 		p.writeLog(effect)
 	case simplex.BuildPayload:

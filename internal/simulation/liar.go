@@ -152,8 +152,8 @@ func (p *process) sendCompetingChain(header simplex.Header, parentPayload []byte
 	p.sendProposals(header, p.buildPayload(payload))
 }
 
-// selectRecipients returns the recipients of a broadcast.
-func (p *process) selectRecipients(message simplex.Message) []quorum.ValidatorIndex {
+// selectRecipients returns the recipients of a message that the machine addresses to intended.
+func (p *process) selectRecipients(message simplex.Message, intended ...quorum.ValidatorIndex) []quorum.ValidatorIndex {
 	switch message := message.(type) {
 	case *simplex.Update:
 		if p.host.lie == SelectiveCollector && len(message.Certificates) > 0 {
@@ -164,7 +164,7 @@ func (p *process) selectRecipients(message simplex.Message) []quorum.ValidatorIn
 			return p.leaders.Leaders[len(p.signers)-p.network.ValidatorSet.Quorum()+1:]
 		}
 	}
-	return []quorum.ValidatorIndex{allPeers}
+	return intended
 }
 
 func (p *process) sendFalseComplaints() {

@@ -158,9 +158,6 @@ func (c *Certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 		}
 		if certificate, isCertified := c.votes.Certify(vote.Checkpoint, level.threshold); isCertified {
 			certified := protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}
-			if c.isCollector(certified.Height) {
-				c.config.Broadcast(Message{Certificate: &certified})
-			}
 			if err := c.addCertificate(certified); err != nil {
 				return err
 			}
@@ -189,7 +186,11 @@ func (c *Certifier) receiveCertificate(from quorum.ValidatorIndex, certified pro
 	return c.addCertificate(certified)
 }
 
+// addCertificate takes a verified certificate that advances a level. A collector passes it on, also if another one was faster, whose recipients differ.
 func (c *Certifier) addCertificate(certified protocol.CertifiedCheckpoint) error {
+	if recipients := c.config.GetTopology().ListCertificateRecipients(uint64(certified.Height), c.config.Self, c.config.Set.Size()); len(recipients) > 0 {
+		c.config.Send(Message{Certificate: &certified}, recipients...)
+	}
 	for _, level := range c.listAdvancedLevels(certified) {
 		level.highest, level.waitingSince = certified, c.now
 		level.ahead = append(level.ahead[max(0, len(level.ahead)+1-votesPerValidator):], certified)

@@ -108,3 +108,51 @@ func FuzzProbe(f *testing.F) {
 		require.Contains(t, [][]quorum.ValidatorIndex{{0}, {0, 3}}, slices.Concat(groups...))
 	})
 }
+
+func TestCertificateComesFromTheOwnGroupAndAtLeastOneOtherCollector(t *testing.T) {
+	topologies := measureTopologies(func(_, _ quorum.ValidatorIndex, _ *Probe) {})
+	for round := range uint64(20) {
+		localCounts, otherCounts := make([]int, networkSize), make([]int, networkSize)
+		for sender := range quorum.ValidatorIndex(networkSize) {
+			recipients := topologies[sender].ListCertificateRecipients(round, sender, networkSize)
+			if !slices.Contains(topologies[0].ListCollectors(round), sender) {
+				require.Empty(t, recipients)
+				continue
+			}
+			nearCount := len(topologies[sender].NearPeers)
+			require.ElementsMatch(t, topologies[sender].NearPeers, recipients[:nearCount])
+			localCounts[sender]++
+			for _, peer := range recipients[:nearCount] {
+				localCounts[peer]++
+			}
+			for _, peer := range recipients[nearCount:] {
+				otherCounts[peer]++
+			}
+		}
+		for index := range networkSize {
+			require.Equal(t, max(minSenderCount-localCounts[index], 1), otherCounts[index], "round %d, validator %d", round, index)
+		}
+	}
+}
+
+func TestValidatorWithoutANearCollectorGetsTheCertificateFromAll(t *testing.T) {
+	const validatorCount, isolated, unresponsive = 150, 148, 149
+	topology := Topology{Groups: Groups{slices.Concat(NewTopology(isolated).Groups...), {isolated}}}
+	selected := topology.ListCollectors(1)
+	require.NotContains(t, selected, quorum.ValidatorIndex(isolated))
+	for _, collector := range selected {
+		require.Subset(t, topology.ListCertificateRecipients(1, collector, validatorCount), []quorum.ValidatorIndex{isolated, unresponsive})
+	}
+}
+
+// Regions 0 and 1 have a quorum.
+func TestShardsGoFirstToTheDistantPartOfTheNearestQuorum(t *testing.T) {
+	const relay = 60
+	var regions []quorum.ValidatorIndex
+	recipients := measureTopologies(func(_, _ quorum.ValidatorIndex, _ *Probe) {})[relay].ListShardRecipients(1, relay, networkSize)
+	for _, peer := range recipients {
+		regions = append(regions, peer%3)
+	}
+	require.Equal(t, []quorum.ValidatorIndex{1, 0, 2}, slices.Compact(regions))
+	require.ElementsMatch(t, slices.Concat(NewTopology(networkSize).Groups...), append(recipients, relay))
+}

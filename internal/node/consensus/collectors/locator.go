@@ -137,15 +137,18 @@ func (l *Locator) BuildTopology(now time.Duration) Topology {
 	}
 	groups := make(Groups, len(l.peers))
 	groups[l.findOwnGroup(now)] = []quorum.ValidatorIndex{l.self}
-	var nearPeers []quorum.ValidatorIndex
+	var nearPeers, outerPeers []quorum.ValidatorIndex
+	quorumRoundTrip := l.computeQuorumRoundTrip(now)
 	for index, peer := range l.peers {
 		if peer.isNear(now) {
 			nearPeers = append(nearPeers, quorum.ValidatorIndex(index))
+		} else if quorumRoundTrip > 0 && peer.roundTrip > quorumRoundTrip+maxGroupRoundTrip {
+			outerPeers = append(outerPeers, quorum.ValidatorIndex(index))
 		}
 		if peer.isResponsive(now) {
 			groups[peer.lastProbe.Group] = append(groups[peer.lastProbe.Group], quorum.ValidatorIndex(index))
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group []quorum.ValidatorIndex) bool { return len(group) == 0 })
-	return Topology{Groups: groups, NearPeers: nearPeers, IsRemote: l.isRemote(now)}
+	return Topology{Groups: groups, NearPeers: nearPeers, OuterPeers: outerPeers, IsRemote: l.isRemote(now)}
 }

@@ -25,6 +25,8 @@ type Topology struct {
 	Groups Groups
 	// NearPeers have a short round trip to this validator. Unlike with Groups, no Byzantine peer can remove an honest one.
 	NearPeers []quorum.ValidatorIndex
+	// OuterPeers are much farther from this validator than its nearest quorum.
+	OuterPeers []quorum.ValidatorIndex
 	// IsRemote is set if a quorum of validators would each finalize blocks much sooner as the leader.
 	IsRemote bool
 }

@@ -58,6 +58,11 @@ func DefaultSettings() Settings {
 // GetBaseTimeout returns the limit for the time between two finalizations, without backoff.
 func (s Settings) GetBaseTimeout() time.Duration { return s.BlockInterval + progressMargin }
 
+// ComputeUploadTime returns how much the size of a payload may delay its arrival.
+func ComputeUploadTime(payloadBytes uint32) time.Duration {
+	return time.Duration(payloadBytes) * payloadByteTime
+}
+
 // GetRemoteHandoverDelay returns how long a leader that is far from the others keeps its term, if the previous one ended
 // for cause. A handover can reach a faulty successor, whose term delays receipts for up to 1 s by a timeout, or about 3 s by a lie.
 // The delay limits that to a twentieth of the time.
@@ -139,7 +144,7 @@ func (m *Monitor) RecordSync(duration time.Duration) {
 
 // GetProgressTime returns the time from which the timeout runs, if the largest pending payload has payloadBytes.
 func (m *Monitor) GetProgressTime(payloadBytes uint32) time.Duration {
-	return m.term.progressAt + time.Duration(payloadBytes)*payloadByteTime
+	return m.term.progressAt + ComputeUploadTime(payloadBytes)
 }
 
 // GetStageTimeout returns the limit for the time between two proposals, and for the wait for a collector.

@@ -45,7 +45,7 @@ func (m *Machine) handleProposalPart(from quorum.ValidatorIndex, part proposalPa
 		}
 	case *ProposalShard:
 		if from == c.Header.Leader {
-			m.relayShard(c, part.Shard)
+			m.relayShard(c, part)
 		}
 		m.addShard(c, part.Shard)
 	}
@@ -62,14 +62,6 @@ func (m *Machine) addShard(c *candidate, shard dispersal.Shard) {
 		return
 	}
 	m.completeCandidate(c, payload)
-}
-
-func (m *Machine) relayShard(c *candidate, shard dispersal.Shard) {
-	if r := m.getRound(c.ref.View); !r.hasRelayedShard {
-		r.hasRelayedShard = true
-		// Only the signature in c is verified, and peers ban the sender of a forged one.
-		m.emit(Broadcast{&ProposalShard{c.SignedHeader, shard}})
-	}
 }
 
 func (m *Machine) completeCandidate(c *candidate, payload []byte) {

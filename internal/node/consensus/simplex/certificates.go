@@ -53,21 +53,18 @@ func (m *Machine) receiveCertificates(from quorum.ValidatorIndex, certificates [
 			m.banPeer(from)
 			return
 		}
-		m.addCertificate(certificate)
-		if !certificate.Kind.isForBlock() { // All validators must change terms together.
-			m.log.isAnnouncementDue = true
-		}
+		m.addAndSendCertificate(certificate)
 	}
 }
 
-// addCollectedCertificate applies a certificate that this validator aggregated. Only a
-// collector sends that of a block on: resent votes reach everyone.
-func (m *Machine) addCollectedCertificate(certificate *Certificate) {
+// addAndSendCertificate passes on a certificate of a leader change, because all validators must change terms together.
+// Only a collector passes on that of a block. It also does if another one was faster, whose recipients differ.
+func (m *Machine) addAndSendCertificate(certificate *Certificate) {
 	m.addCertificate(certificate)
 	if !certificate.Kind.isForBlock() {
 		m.log.isAnnouncementDue = true
-	} else if slices.Contains(m.getTopology().ListCollectors(uint64(certificate.View)), m.self) {
-		m.emit(Broadcast{m.buildUpdate([]*Certificate{certificate}, nil)})
+	} else if recipients := m.getTopology().ListCertificateRecipients(uint64(certificate.View), m.self, m.set.Size()); len(recipients) > 0 {
+		m.emit(Multicast{recipients, m.buildUpdate([]*Certificate{certificate}, nil)})
 	}
 }
 

@@ -74,7 +74,7 @@ type Send struct {
 	Message Message
 }
 
-// Multicast is a Send to each of To but the sender.
+// Multicast is a Send to each of To but the sender, in that order.
 type Multicast struct {
 	To      []quorum.ValidatorIndex
 	Message Message

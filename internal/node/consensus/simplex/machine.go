@@ -69,6 +69,8 @@ type Machine struct {
 	signed                                          signedBallots
 	// blocks holds the blocks that are in the log.
 	blocks map[BlockRef]*Block
+	// reserveShards has at most one shard of each view above the notarized one.
+	reserveShards []reserveShard
 	// applicationCallCount is the number of incomplete BuildPayload and VerifyPayload effects.
 	applicationCallCount int
 	// clearBansAt is when all bans end, unless a new finalization arrives first.
@@ -163,6 +165,7 @@ func (m *Machine) applyRules() {
 	m.nullifyEndedTerms()
 	m.voteForBlocks()
 	m.requestPayload()
+	m.sendReserveShards()
 	m.resendIfWaiting()
 	m.clearBansIfStalled()
 	m.deliverBlocks()

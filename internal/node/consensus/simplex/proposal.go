@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/consensus/dispersal"
-	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // pace limits the rate of this validator's proposals and notarize votes.
@@ -82,13 +81,4 @@ func (m *Machine) handlePayloadBuilt(built PayloadBuilt) {
 	for index, relay := range m.selectRelays(len(shards)) {
 		batch.proposal = append(batch.proposal, Send{relay, &ProposalShard{signed, shards[index]}})
 	}
-}
-
-func (m *Machine) selectRelays(relayCount int) []quorum.ValidatorIndex {
-	// The near relays suffice without their slowest quarter. The others cover faults that are concentrated in this group.
-	nearCount := m.codec.DataShardCount() * 7 / 5
-	if m.leaders.monitor.SuspectsRelays() {
-		nearCount = 0 // Byzantine validators can appear near to every leader, and outnumber its honest neighbors.
-	}
-	return m.getTopology().SelectRelays(m.random, m.set.Size(), m.self, nearCount, relayCount)
 }

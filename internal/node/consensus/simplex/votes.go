@@ -73,7 +73,7 @@ func (m *Machine) tallyVote(signer quorum.ValidatorIndex, vote *Vote) {
 	if !tally.AddVote(signer, vote.Signature) {
 		m.banPeer(signer)
 	} else if votes, isCertified := tally.Certify(m.set.Quorum()); isCertified {
-		m.addCollectedCertificate(&Certificate{vote.Ballot, votes})
+		m.addAndSendCertificate(&Certificate{vote.Ballot, votes})
 	}
 	if vote.Kind == Notarize && tally.VoteCount() == m.set.WeakQuorum() {
 		m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
