@@ -40,6 +40,23 @@ The vote states a fact that q synced finalize votes already guarantee, so no cra
 
 In a simulation of 150 machines with syncs of 5 ms, that alone gains 8 to 9 ms at the p50 and 10 to 11 at the p99. The committed simulator does not model it. On the VMs it can gain only the wait for a core during two syncs.
 
+## Fewer shards and certificates
+
+`TestMeasureCriticalPath` simulates 150 machines at 3,000 tx/s. Each row is one change alone, with one seed for each region of the leader. For these figures the simulator's shards had their true size, and *all* includes the early checkpoint vote.
+
+| Change | Consensus and checkpoint messages of a validator, for each block | p50 / p99, ms: leader in a | Leader in b |
+|---|---|---|---|
+| None | 105 | 207 / 369 | 224 / 333 |
+| A relay serves the distant part of its quorum first | 105 | 205 / 364 | 220 / 332 |
+| A collector serves its own group first, and only a share of the others | 88 | 203 / 365 | 219 / 330 |
+| 21 of the 50 relays are a reserve | 84 | 209 / 369 | 225 / 335 |
+| All | 67 | 192 / 351 | 209 / 317 |
+
+The reserve also saves 42% of the shards' bytes. Its relays decide by themselves, with two fixed timeouts, so the fallback costs no more than every block did before. We rejected a reserve that the leader holds back:
+the leader cannot see whom a relay serves, and a timeout long enough for a loaded network would let 49 liars push a block beyond the leader's own timeout.
+
+Faults cost more than before. If 49 validators send nothing to a third of their peers, the p99 is 456 to 560 ms instead of 369 to 406. In the 4 s after 49 hang, it is about 630 ms instead of 470 to 520, and afterward 431 to 470 instead of 455 to 498. Silent collectors add nothing in the steady state.
+
 ## One write for a large message
 
 TLS wrote each record of 16 KiB by itself, so a shard at 9,000 tx/s took three system calls and three packets. In three alternating runs of `BenchmarkBroadcast` on loopback, sending and receiving 36 KiB took 149, 127 and 129 µs of CPU time before, and 139, 114 and 91 after. Smaller messages are unchanged.
