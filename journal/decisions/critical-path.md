@@ -51,11 +51,19 @@ In a simulation of 150 machines with syncs of 5 ms, that alone gains 8 to 9 ms a
 | A collector serves its own group first, and only a share of the others | 88 | 203 / 365 | 219 / 330 |
 | 21 of the 50 relays are a reserve | 84 | 209 / 369 | 225 / 335 |
 | All | 67 | 192 / 351 | 209 / 317 |
+| All, with the two corrections below | 72 | 192 / 351 | 208 / 317 |
 
 The reserve also saves 42% of the shards' bytes. Its relays decide by themselves, with two fixed timeouts, so the fallback costs no more than every block did before. We rejected a reserve that the leader holds back:
 the leader cannot see whom a relay serves, and a timeout long enough for a loaded network would let 49 liars push a block beyond the leader's own timeout.
 
-Faults cost more than before. If 49 validators send nothing to a third of their peers, the p99 is 456 to 560 ms instead of 369 to 406. In the 4 s after 49 hang, it is about 630 ms instead of 470 to 520, and afterward 431 to 470 instead of 455 to 498. Silent collectors add nothing in the steady state.
+The first version cost too much beside faults. So a validator gets a certificate from two collectors outside its group instead of one, and a request for a block suspends the reserve. These are simulated p99s in ms, with 49 faulty validators:
+
+| Fault | Before | First version | Final |
+|---|---|---|---|
+| They send nothing to a third of their peers (`TestMeasureLatency`) | 630 | 808 | 664 |
+| They only complain (the same test) | 460 | 549 | 510 |
+| They hang: the first 4 s, with the leader in a; in b | 520; 470 | 626; 633 | 618; 513 |
+| They hang: later | 498; 455 | 470; 431 | 469; 432 |
 
 ## One write for a large message
 

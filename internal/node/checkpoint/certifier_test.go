@@ -117,8 +117,8 @@ func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 		}
 		require.Equal(t, expectedDelay, now)
 		if silent == nil {
-			const voteCount, certificateCount = 8 * (validatorCount - 1), 8*(validatorCount-8) + 2*8
-			require.Equal(t, voteCount+2*certificateCount, len(deliveries), "a collector gets each certificate twice, and the others from all 8") //nolint:testifylint // Len prints every element.
+			const voteCount, certificateCount = 8 * (validatorCount - 1), 8*(validatorCount-8) + 3*8
+			require.Equal(t, voteCount+2*certificateCount, len(deliveries), "a collector gets each certificate three times, and the others from all 8") //nolint:testifylint // Len prints every element.
 		}
 	}
 }

@@ -109,7 +109,7 @@ func FuzzProbe(f *testing.F) {
 	})
 }
 
-func TestCertificateComesFromTheOwnGroupAndAtLeastOneOtherCollector(t *testing.T) {
+func TestCertificateComesFromTheOwnGroupAndTwoOtherCollectors(t *testing.T) {
 	topologies := measureTopologies(func(_, _ quorum.ValidatorIndex, _ *Probe) {})
 	for round := range uint64(20) {
 		localCounts, otherCounts := make([]int, networkSize), make([]int, networkSize)
@@ -130,7 +130,7 @@ func TestCertificateComesFromTheOwnGroupAndAtLeastOneOtherCollector(t *testing.T
 			}
 		}
 		for index := range networkSize {
-			require.Equal(t, max(minSenderCount-localCounts[index], 1), otherCounts[index], "round %d, validator %d", round, index)
+			require.Equal(t, max(minSenderCount-localCounts[index], minOtherSenderCount), otherCounts[index], "round %d, validator %d", round, index)
 		}
 	}
 }

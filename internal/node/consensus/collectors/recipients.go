@@ -7,14 +7,14 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// minSenderCount is the least number of collectors that send a certificate to a validator.
-const minSenderCount = 3
+// At least minSenderCount collectors send a certificate to a validator, and at least minOtherSenderCount of them are outside its group.
+const minSenderCount, minOtherSenderCount = 4, 2
 
 // ListCertificateRecipients returns the peers to which self sends a certificate of round, the near ones first. It returns
 // none unless self is a collector.
 //
 // A validator gets the certificate from the collectors of its own group, because it arrives first from those. They may all be
-// faulty, so at least one other collector sends it too. A group without a collector gets it from all.
+// faulty, so some of the other collectors send it too. A group without a collector gets it from all.
 func (t Topology) ListCertificateRecipients(round uint64, self quorum.ValidatorIndex, validatorCount int) []quorum.ValidatorIndex {
 	collectors := t.ListCollectors(round)
 	if !slices.Contains(collectors, self) {
@@ -28,7 +28,7 @@ func (t Topology) ListCertificateRecipients(round uint64, self quorum.ValidatorI
 			continue
 		}
 		for _, member := range group {
-			isOmitted[member] = (rank+int(member))%len(others) >= max(minSenderCount-localCount, 1)
+			isOmitted[member] = (rank+int(member))%len(others) >= max(minSenderCount-localCount, minOtherSenderCount)
 		}
 	}
 	near, quorumPeers, outer := t.splitPeers(round, self, validatorCount)

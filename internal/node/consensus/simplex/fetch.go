@@ -96,6 +96,7 @@ func (m *Machine) handleFetchedBlock(block *Block) {
 }
 
 func (m *Machine) serveBlock(from quorum.ValidatorIndex, request *BlockRequest) {
+	m.reserveSuspendedUntil = m.now + reserveSuspension
 	if block := m.blocks[request.Ref]; block != nil && m.reserveReply(from, len(block.Payload)) {
 		m.emit(Send{from, block})
 	}

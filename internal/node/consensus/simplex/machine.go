@@ -70,7 +70,8 @@ type Machine struct {
 	// blocks holds the blocks that are in the log.
 	blocks map[BlockRef]*Block
 	// reserveShards has at most one shard of each view above the notarized one.
-	reserveShards []reserveShard
+	reserveShards         []reserveShard
+	reserveSuspendedUntil time.Duration
 	// applicationCallCount is the number of incomplete BuildPayload and VerifyPayload effects.
 	applicationCallCount int
 	// clearBansAt is when all bans end, unless a new finalization arrives first.

@@ -18,6 +18,9 @@ const (
 	notarizationTimeout = 150 * time.Millisecond
 )
 
+// reserveSuspension is how long a validator relays reserve shards at once after a peer has had to fetch a block from it.
+const reserveSuspension = 3 * time.Second
+
 // reserveShard is a shard that this validator has not relayed yet.
 type reserveShard struct {
 	message    *ProposalShard
@@ -45,7 +48,7 @@ func (m *Machine) relayShard(c *candidate, message *ProposalShard) {
 	// Only the signature in c is verified, and peers ban the sender of a forged one.
 	message = &ProposalShard{c.SignedHeader, message.Shard}
 	// The timeouts at the start of a term have no margin for a reserve.
-	if m.codec.IsReserveShard(message.Shard) && m.finalized.View.Term() == c.ref.View.Term() {
+	if m.codec.IsReserveShard(message.Shard) && m.finalized.View.Term() == c.ref.View.Term() && m.now >= m.reserveSuspendedUntil {
 		m.reserveShards = append(m.reserveShards, reserveShard{message, c, m.now})
 		m.scheduleRules()
 	} else {

@@ -89,6 +89,12 @@ func TestReserveShardIsRelayedOnlyIfTheOthersDoNotSuffice(t *testing.T) {
 		h.receiveOwnShard(reserveIndex)
 		h.requireRelayAfter(0)
 	})
+	t.Run("a peer has fetched a block", func(t *testing.T) {
+		h := newRelayHarness(t, true)
+		h.receiveMessage(h.peers[1], &BlockRequest{h.signed.Header.Parent})
+		h.receiveOwnShard(reserveIndex)
+		h.requireRelayAfter(0)
+	})
 	t.Run("not decoded", func(t *testing.T) {
 		h := newRelayHarness(t, true)
 		h.receiveOwnShard(reserveIndex)
