@@ -122,17 +122,23 @@ func (c *checker) checkEffect(h *host, effect simplex.Effect) error {
 	case simplex.Send:
 		return c.checkMessage(h, effect.Message)
 	case simplex.Multicast:
-		if _, isRelayed := effect.Message.(*simplex.ProposalShard); !isRelayed {
-			return c.checkMessage(h, effect.Message)
-		}
+		return c.checkUnlessRelayed(h, effect.Message)
 	case simplex.Broadcast:
-		return c.checkMessage(h, effect.Message)
+		return c.checkUnlessRelayed(h, effect.Message)
 	case simplex.Deliver:
 		return c.checkCertificate(effect.Segment.Finalization)
 	case simplex.ReportEvidence:
 		return c.checkEvidence(effect.Evidence)
 	}
 	return nil
+}
+
+// checkUnlessRelayed takes a message to several peers. A leader sends each of its own shards to one.
+func (c *checker) checkUnlessRelayed(h *host, message simplex.Message) error {
+	if _, isRelayed := message.(*simplex.ProposalShard); isRelayed {
+		return nil
+	}
+	return c.checkMessage(h, message)
 }
 
 func (c *checker) checkMessage(h *host, message simplex.Message) error {

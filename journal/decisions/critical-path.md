@@ -65,6 +65,11 @@ The first version cost too much beside faults. So a validator gets a certificate
 | They hang: the first 4 s, with the leader in a; in b | 520; 470 | 626; 633 | 618; 513 |
 | They hang: later | 498; 455 | 470; 431 | 469; 432 |
 
+The reserve also delayed every block of an epoch's first 2.5 s with 49 down, because the leader does not yet know who is responsive. So it needs a measured topology.
+
+Networks of up to 48 validators still broadcast. They would save only a few messages, and a collector there would pass on more certificates than before. With the change, two simulated cases of 10 validators in which bots outbid the users also failed.
+Those cases fail in about half of the seeds with or without it.
+
 ## One write for a large message
 
 TLS wrote each record of 16 KiB by itself, so a shard at 9,000 tx/s took three system calls and three packets. In three alternating runs of `BenchmarkBroadcast` on loopback, sending and receiving 36 KiB took 149, 127 and 129 µs of CPU time before, and 139, 114 and 91 after. Smaller messages are unchanged.

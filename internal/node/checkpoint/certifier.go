@@ -158,6 +158,7 @@ func (c *Certifier) addVote(signer quorum.ValidatorIndex, vote Vote) error {
 		}
 		if certificate, isCertified := c.votes.Certify(vote.Checkpoint, level.threshold); isCertified {
 			certified := protocol.CertifiedCheckpoint{Checkpoint: vote.Checkpoint, Certificate: certificate}
+			c.sendCertificate(certified, true)
 			if err := c.addCertificate(certified); err != nil {
 				return err
 			}
@@ -183,14 +184,21 @@ func (c *Certifier) receiveCertificate(from quorum.ValidatorIndex, certified pro
 		c.bannedUntil[from] = c.now + forgerBanDuration
 		return nil
 	}
+	c.sendCertificate(certified, false)
 	return c.addCertificate(certified)
 }
 
-// addCertificate takes a verified certificate that advances a level. A collector passes it on, also if another one was faster, whose recipients differ.
-func (c *Certifier) addCertificate(certified protocol.CertifiedCheckpoint) error {
-	if recipients := c.config.GetTopology().ListCertificateRecipients(uint64(certified.Height), c.config.Self, c.config.Set.Size()); len(recipients) > 0 {
-		c.config.Send(Message{Certificate: &certified}, recipients...)
+// sendCertificate does nothing unless this validator is a collector. isAggregated is false for a certificate of a peer.
+func (c *Certifier) sendCertificate(certified protocol.CertifiedCheckpoint, isAggregated bool) {
+	message, validatorCount := Message{Certificate: &certified}, c.config.Set.Size()
+	if collectors.SelectsRecipients(validatorCount) {
+		c.config.Send(message, c.config.GetTopology().ListCertificateRecipients(uint64(certified.Height), c.config.Self, validatorCount)...)
+	} else if isAggregated && c.isCollector(certified.Height) {
+		c.config.Broadcast(message)
 	}
+}
+
+func (c *Certifier) addCertificate(certified protocol.CertifiedCheckpoint) error {
 	for _, level := range c.listAdvancedLevels(certified) {
 		level.highest, level.waitingSince = certified, c.now
 		level.ahead = append(level.ahead[max(0, len(level.ahead)+1-votesPerValidator):], certified)

@@ -78,7 +78,7 @@ func TestVotesForASkippedBlockCertifyNothing(t *testing.T) {
 }
 
 func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
-	const validatorCount = 40
+	const validatorCount = 50
 	set, signers := quorumtest.NewSet(validatorCount)
 	topology := collectors.NewTopology(validatorCount)
 	for expectedDelay, silent := range map[time.Duration][]quorum.ValidatorIndex{0: nil, collectorTimeout: topology.ListCollectors(1)} {

@@ -10,8 +10,12 @@ import (
 // At least minSenderCount collectors send a certificate to a validator, and at least minOtherSenderCount of them are outside its group.
 const minSenderCount, minOtherSenderCount = 4, 2
 
+// SelectsRecipients reports whether a network is large enough for ListCertificateRecipients and ListShardRecipients to gain
+// more than they cost beside faults. In a smaller one, collectors and relays broadcast.
+func SelectsRecipients(validatorCount int) bool { return validatorCount > 48 }
+
 // ListCertificateRecipients returns the peers to which self sends a certificate of round, the near ones first. It returns
-// none unless self is a collector.
+// none unless self is a collector. Each collector has other recipients, so it also sends a certificate that it has received.
 //
 // A validator gets the certificate from the collectors of its own group, because it arrives first from those. They may all be
 // faulty, so some of the other collectors send it too. A group without a collector gets it from all.

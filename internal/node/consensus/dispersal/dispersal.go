@@ -46,8 +46,6 @@ type Shard struct {
 // Codec codes payloads for one validator set. It is safe for concurrent use.
 type Codec struct {
 	shardCount, dataShardCount int
-	// hasReserve is set if only a sample of the validators relays.
-	hasReserve bool
 	// encoder is nil for a single validator, whose only shard is the payload.
 	encoder reedsolomon.Encoder
 }
@@ -55,9 +53,7 @@ type Codec struct {
 // NewCodec returns the codec of set. It needs f+1 shards, or 5 in 12 if that is fewer.
 func NewCodec(set *quorum.Set) *Codec {
 	shardCount := min(set.Size(), max(set.Size()/3, minSampleSize))
-	codec := newCodec(shardCount, min(set.WeakQuorum(), (shardCount*5+11)/12))
-	codec.hasReserve = shardCount < set.Size()
-	return codec
+	return newCodec(shardCount, min(set.WeakQuorum(), (shardCount*5+11)/12))
 }
 
 // NewVersion1Codec returns the codec to which the headers of release 0.1.0 commit.
@@ -86,11 +82,6 @@ func (c *Codec) DataShardCount() int { return c.dataShardCount }
 
 // PrimaryShardCount returns the number of shards that rebuild a payload without their slowest quarter. They have the lowest indexes.
 func (c *Codec) PrimaryShardCount() int { return c.dataShardCount * 7 / 5 }
-
-// IsReserveShard reports whether shard is relayed only if the primary shards do not suffice.
-func (c *Codec) IsReserveShard(shard Shard) bool {
-	return c.hasReserve && int(shard.Index) >= c.PrimaryShardCount()
-}
 
 // CommitDirect returns the commitment of a payload that is sent whole.
 func CommitDirect(payload []byte) Commitment {

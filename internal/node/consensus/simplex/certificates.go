@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -53,18 +54,24 @@ func (m *Machine) receiveCertificates(from quorum.ValidatorIndex, certificates [
 			m.banPeer(from)
 			return
 		}
-		m.addAndSendCertificate(certificate)
+		m.addCertificate(certificate)
+		m.sendCertificate(certificate, false)
 	}
 }
 
-// addAndSendCertificate passes on a certificate of a leader change, because all validators must change terms together.
-// Only a collector passes on that of a block. It also does if another one was faster, whose recipients differ.
-func (m *Machine) addAndSendCertificate(certificate *Certificate) {
-	m.addCertificate(certificate)
-	if !certificate.Kind.isForBlock() {
+// sendCertificate passes on a certificate of a leader change, because all validators must change terms together.
+// Only a collector passes on that of a block: resent votes reach everyone. isAggregated is false for one of a peer.
+func (m *Machine) sendCertificate(certificate *Certificate, isAggregated bool) {
+	topology, update := m.getTopology(), m.buildUpdate([]*Certificate{certificate}, nil)
+	switch view := uint64(certificate.View); {
+	case !certificate.Kind.isForBlock():
 		m.log.isAnnouncementDue = true
-	} else if recipients := m.getTopology().ListCertificateRecipients(uint64(certificate.View), m.self, m.set.Size()); len(recipients) > 0 {
-		m.emit(Multicast{recipients, m.buildUpdate([]*Certificate{certificate}, nil)})
+	case collectors.SelectsRecipients(m.set.Size()):
+		if recipients := topology.ListCertificateRecipients(view, m.self, m.set.Size()); len(recipients) > 0 {
+			m.emit(Multicast{recipients, update})
+		}
+	case isAggregated && slices.Contains(topology.ListCollectors(view), m.self):
+		m.emit(Broadcast{update})
 	}
 }
 

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// The relay of a reserve shard sends it only if the other shards have not sufficed. Both timeouts run from the
+// A reserve shard is one above the primary ones. Its relay sends it only if those have not sufficed. Both timeouts run from the
 // arrival of the shard, and grow with the payload.
 const (
 	// decodeTimeout detects relays that have failed.
@@ -47,13 +48,21 @@ func (m *Machine) relayShard(c *candidate, message *ProposalShard) {
 	r.hasRelayedShard = true
 	// Only the signature in c is verified, and peers ban the sender of a forged one.
 	message = &ProposalShard{c.SignedHeader, message.Shard}
-	// The timeouts at the start of a term have no margin for a reserve.
-	if m.codec.IsReserveShard(message.Shard) && m.finalized.View.Term() == c.ref.View.Term() && m.now >= m.reserveSuspendedUntil {
+	switch {
+	case !collectors.SelectsRecipients(m.set.Size()):
+		m.emit(Broadcast{message})
+	case int(message.Shard.Index) >= m.codec.PrimaryShardCount() && m.mayHoldReserve(c.ref.View):
 		m.reserveShards = append(m.reserveShards, reserveShard{message, c, m.now})
 		m.scheduleRules()
-	} else {
+	default:
 		m.sendShard(message)
 	}
+}
+
+// mayHoldReserve is false at the start of a term, whose timeouts have no margin. It is also false without near peers,
+// as at the start of an epoch: the primary relays are then drawn from all validators, and may be far or down.
+func (m *Machine) mayHoldReserve(view View) bool {
+	return m.finalized.View.Term() == view.Term() && m.now >= m.reserveSuspendedUntil && len(m.getTopology().NearPeers) > 0
 }
 
 // sendReserveShards relays the shards whose timeout has expired, and drops those of notarized views.

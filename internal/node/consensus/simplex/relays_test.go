@@ -45,6 +45,7 @@ type relayHarness struct {
 // newRelayHarness finalizes the first block of the term if hasFinalized is set.
 func newRelayHarness(t *testing.T, hasFinalized bool) relayHarness {
 	h, view, parent := newHarness(t, 150), firstView, genesisRef
+	h.topology.NearPeers = h.peers[1:2]
 	if hasFinalized {
 		view, parent = view+1, h.receiveProposal(view, parent, "parent")
 		h.receiveCertificate(Ballot{Finalize, parent})
@@ -95,6 +96,12 @@ func TestReserveShardIsRelayedOnlyIfTheOthersDoNotSuffice(t *testing.T) {
 		h.receiveOwnShard(reserveIndex)
 		h.requireRelayAfter(0)
 	})
+	t.Run("no near peer", func(t *testing.T) {
+		h := newRelayHarness(t, true)
+		h.topology.NearPeers = nil
+		h.receiveOwnShard(reserveIndex)
+		h.requireRelayAfter(0)
+	})
 	t.Run("not decoded", func(t *testing.T) {
 		h := newRelayHarness(t, true)
 		h.receiveOwnShard(reserveIndex)
@@ -117,12 +124,13 @@ func TestReserveShardIsRelayedOnlyIfTheOthersDoNotSuffice(t *testing.T) {
 }
 
 func TestCollectorPassesOnTheCertificateOfAFasterOne(t *testing.T) {
-	h := newHarness(t, 4)
+	h := newHarness(t, 150)
+	h.topology.Groups = collectors.Groups{{h.self}}
 	ballot := Ballot{Notarize, h.receiveProposal(firstView, genesisRef, "")}
 	h.effects = nil
 	h.receiveCertificate(ballot)
 	h.receiveCertificate(ballot)
-	expected := Multicast{h.topology.ListCertificateRecipients(uint64(firstView), h.self, 4), &Update{Certificates: []*Certificate{h.signCertificate(ballot)}}}
+	expected := Multicast{h.topology.ListCertificateRecipients(uint64(firstView), h.self, 150), &Update{Certificates: []*Certificate{h.signCertificate(ballot)}}}
 	require.NotEmpty(t, expected.To)
 	require.Equal(t, []Multicast{expected}, slices.DeleteFunc(listEffects[Multicast](h), func(sent Multicast) bool { return sent.Message.(*Update).Certificates == nil }))
 }

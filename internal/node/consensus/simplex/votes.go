@@ -73,7 +73,9 @@ func (m *Machine) tallyVote(signer quorum.ValidatorIndex, vote *Vote) {
 	if !tally.AddVote(signer, vote.Signature) {
 		m.banPeer(signer)
 	} else if votes, isCertified := tally.Certify(m.set.Quorum()); isCertified {
-		m.addAndSendCertificate(&Certificate{vote.Ballot, votes})
+		certificate := &Certificate{vote.Ballot, votes}
+		m.addCertificate(certificate)
+		m.sendCertificate(certificate, true)
 	}
 	if vote.Kind == Notarize && tally.VoteCount() == m.set.WeakQuorum() {
 		m.recovery.supportedView = max(m.recovery.supportedView, vote.View)
