@@ -16,6 +16,9 @@ const (
 	maxQueuedRecoveries = 4096
 	// After an outage, clients move their waiting transactions between nodes. The queue takes such a burst in full for maxBurstDuration.
 	maxBurstDuration = 3 * maxQueueAge
+	// The backlog of an outage is no sign of an overload, and the clients of failed nodes have moved to the others. So the pacer's
+	// lowest rate is then outageRateFactor times as high, unless the queue has refused within maxBurstDuration.
+	outageRateFactor = 2
 	// backlogPollInterval is the period at which submissions that yield to execution check whether they may continue.
 	backlogPollInterval = 10 * time.Millisecond
 )
@@ -45,6 +48,8 @@ type Load interface {
 type RecoveryQueue struct {
 	decode func(raw []byte) (*execution.Transaction, error)
 	load   Load
+	// minRate is the usual one of pacer.
+	minRate float64
 
 	mutex           sync.Mutex
 	freeWorkerCount int
@@ -55,8 +60,8 @@ type RecoveryQueue struct {
 	byTurn       turnQueue
 	lastSequence uint64
 	isTurnNext   bool
-	// busySince is the last time that the queue was empty.
-	busySince time.Time
+	// busySince is the last time that the queue was empty, and refusedAt the last time that it was full.
+	busySince, refusedAt time.Time
 }
 
 // recovery is a submission in a RecoveryQueue.
@@ -77,7 +82,7 @@ func compareRecoveries(a, b *recovery) int {
 func NewRecoveryQueue(coreCount int, load Load, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
 	return &RecoveryQueue{
 		decode: decode, load: load, freeWorkerCount: max(coreCount/2, 1),
-		pacer: pacer{minRate: float64(minPacedRate * coreCount)},
+		minRate: float64(minPacedRate * coreCount),
 	}
 }
 
@@ -117,6 +122,7 @@ func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
 	// Refusing one more than arrives shortens the queue, but only as fast as the overload continues.
 	for range min(len(q.byTip)-q.computeCapacity(), 2) {
 		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.isAmongLargest() })], errRecoveryQueueFull)
+		q.refusedAt = time.Now()
 	}
 	return waiter
 }
@@ -140,6 +146,9 @@ func (q *RecoveryQueue) computeCapacity() int {
 func (q *RecoveryQueue) acquireWorker() (isAcquired bool) {
 	if q.freeWorkerCount == 0 {
 		return false
+	}
+	if q.pacer.minRate = q.minRate; q.load.FollowsOutage() && time.Since(q.refusedAt) > maxBurstDuration {
+		q.pacer.minRate *= outageRateFactor
 	}
 	if q.pacer.takeToken(time.Now(), q.load.HasBacklog()) {
 		q.freeWorkerCount--

@@ -137,9 +137,24 @@ func TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient(t *testing.T) {
 	}
 }
 
-// The pacer leaves room for all but the bots, and the wallets' requests queue beside many single ones.
-func TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions(t *testing.T) {
-	var botRefusalCount, walletRefusalCount atomic.Int64
+func TestBacklogOfAnOutageLeavesRoomForTheClientsOfFailedNodes(t *testing.T) {
+	for followsOutage, isRefused := range map[bool]bool{false: true, true: false} {
+		synctest.Test(t, func(t *testing.T) {
+			queue := newTestQueue(true, func() {})
+			queue.hasBacklog.Store(true)
+			queue.followsOutage.Store(followsOutage)
+			var refusalCount atomic.Int64
+			queue.offerLoad(time.Second/(minPacedRate*3/2), 2*maxBurstDuration, &refusalCount)
+			queue.clients.Wait()
+			require.Equal(t, isRefused, refusalCount.Load() > 0, "%d refusals", refusalCount.Load())
+		})
+	}
+}
+
+// countRefusalsBesideBots returns those of one wallet with walletRate and of single requests with singleRate, in a paced queue
+// that two bots with a higher tip keep full. Both rates must divide 100.
+func countRefusalsBesideBots(t *testing.T, walletRate, singleRate int) int64 {
+	var botRefusalCount, refusalCount atomic.Int64
 	synctest.Test(t, func(*testing.T) {
 		queue := newTestQueue(true, func() {})
 		queue.hasBacklog.Store(true)
@@ -148,15 +163,22 @@ func TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions(t *testing.T) {
 				queue.startSubmission(Client{Address: fmt.Sprint("bot", index%2)}, 2, &botRefusalCount)
 				time.Sleep(990 * time.Microsecond)
 			}
-			queue.startSubmission(Client{Address: step}, 1, &walletRefusalCount)
-			if step%2 == 0 {
-				queue.startSubmission(Client{Address: "wallet"}, 1, &walletRefusalCount)
+			if step%(100/singleRate) == 0 {
+				queue.startSubmission(Client{Address: step}, 1, &refusalCount)
+			}
+			if step%(100/walletRate) == 0 {
+				queue.startSubmission(Client{Address: "wallet"}, 1, &refusalCount)
 			}
 		}
 		queue.clients.Wait()
 	})
 	require.Positive(t, botRefusalCount.Load())
-	require.Zero(t, walletRefusalCount.Load())
+	return refusalCount.Load()
+}
+
+func TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions(t *testing.T) {
+	require.Zero(t, countRefusalsBesideBots(t, minPacedRate/4, minPacedRate/2))
+	require.Zero(t, countRefusalsBesideBots(t, minPacedRate/2, minPacedRate/4))
 }
 
 func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
