@@ -23,7 +23,7 @@ const (
 
 var (
 	errCongested       = fmt.Errorf("%w: transactions that go first have waited for %s behind full blocks; raise maxPriorityFeePerGas or retry later", ErrOverloaded, maxQueueAge)
-	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited for over %s behind full blocks; retry later", ErrOverloaded, maxQueueAge/2)
+	errSenderCongested = fmt.Errorf("%w: an earlier transaction of this sender has waited too long behind full blocks; retry later", ErrOverloaded)
 )
 
 // payment is an executed transaction.
@@ -176,10 +176,19 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 	if oldestAge >= maxQueueAge {
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}
-	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= maxQueueAge/2 {
+	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= p.getMaxHeavyAge() {
 		c.isHeavy[a.address] = isHeavy
 	}
 	return delayedTip
+}
+
+// getMaxHeavyAge returns the age at which a heavy sender is refused. Ages follow the executed blocks, so they grow slowly on a node
+// whose admissions keep its execution a window behind.
+func (p *Pool) getMaxHeavyAge() time.Duration {
+	if p.payloads.finalizedHeight > p.payloads.executedHeight+p.capacity.CountWindowBlocks() {
+		return min(p.capacity.Window, maxQueueAge) / 2
+	}
+	return maxQueueAge / 2
 }
 
 // checkCongestion refuses a transaction that would follow an old submission in both lists. It needs no sender, so an

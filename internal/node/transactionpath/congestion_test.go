@@ -378,3 +378,22 @@ func TestRisingTipsCannotGrowTheBacklog(t *testing.T) {
 		require.Less(t, node.path.GetStatus().SubmissionCount, maxBacklog, "tips from %d to %d", firstTip, endTip)
 	}
 }
+
+func TestNodeThatIsAWindowBehindRefusesAHeavySenderSooner(t *testing.T) {
+	for unexecutedCount, expected := range map[int]error{6: nil, 7: mempool.ErrOverloaded} {
+		node := newModelNode(t, 1)
+		node.teachCosts(time.Millisecond)
+		for _, raw := range node.newTransactions(200, 1, 5, time.Millisecond) {
+			node.submitTransaction(raw)
+		}
+		node.commitFullBlocks(4*blockInterval, 5)
+		full := node.newChild(node.tip.Height)
+		full.Transactions = node.newTransactions(20, newSender, 5, blockInterval/10)
+		executed := node.finalizePayload(full)
+		for range unexecutedCount {
+			node.finalizePayload(node.newChild(node.tip.Height))
+		}
+		node.executePayload(executed)
+		node.requireRefusal(node.newTransaction(1, 5, time.Millisecond), expected)
+	}
+}
