@@ -324,7 +324,7 @@ func listPathCases() map[string]pathCase {
 		},
 		"false saturation excuses no tipless work at the lowest throughput": {
 			scenario: newMission(12*second, nil, newLiars(12*second, simulation.PacedPayloads|simulation.FalseSaturation)),
-			check:    requireAll(requireNoFailure("users"), requireP99("users", 0, 4*second)), knownFailure: "property 2|p99 of users exceeds 4s .* 0 failed",
+			check:    requireAll(requireNoFailure("users"), requireP99("users", 0, 4*second)),
 		},
 		"49 costly liars of 150": {
 			scenario: newCluster(20*second, fault{

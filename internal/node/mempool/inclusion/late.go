@@ -77,7 +77,7 @@ func (m *Monitor) declareLateSubmissions(now time.Time) {
 }
 
 func (m *Monitor) countWitnesses() int {
-	if _, isBusy := m.measureLoad(); isBusy {
+	if m.measureWindow().isBusy {
 		return minWitnessCount
 	}
 	return max(witnessCount-int(m.pool.GetLoad()*witnessCount), minWitnessCount)
@@ -100,7 +100,7 @@ func (m *Monitor) listWaiting(minAge time.Duration) []mempool.Waiting {
 // unless the last block excuses them or the network is busy. A witness cannot judge a transaction without its predecessors, so all of a sender's go together.
 func (m *Monitor) selectLateItems(now time.Time) (items []*execution.Transaction) {
 	waiting, isDue, declaredAt := m.listWaiting(0), make(map[common.Address]bool), make(map[common.Hash]time.Time)
-	_, isBusy := m.measureLoad()
+	isBusy := m.measureWindow().isBusy
 	for _, submission := range waiting {
 		var last counters
 		if !isBusy {

@@ -35,8 +35,6 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// maxRecentBlocks bounds the blocks that one Tick counts, and those by which an entry node judges its submissions.
 	maxRecentBlocks = 32
-	// busyPercent is the share of the time from which the execution of blocks with room shows that the machines are slower than the rates.
-	busyPercent = 66
 )
 
 // Pool is the part of mempool.Pool that a Monitor reads.
@@ -209,8 +207,11 @@ func (m *Monitor) followChain(now time.Time) error {
 			}
 		}
 		facts := newBlockFacts(block, m.capacity, m.saturation.AddBlock(m.capacity, block), now)
+		m.recentBlocks = append(m.recentBlocks[max(len(m.recentBlocks)-maxRecentBlocks+1, 0):], facts)
+		recent := m.measureWindow()
+		facts.hasSlowValidation = facts.isSaturated || recent.hasSaturatedBlock && recent.load < maxSaturatedLoad
 		m.witnessed.addBlock(block, facts, m.pool.IsRestricted(m.head.Height()), now)
-		m.head, m.recentBlocks = block, append(m.recentBlocks[max(len(m.recentBlocks)-maxRecentBlocks+1, 0):], facts)
+		m.head = block
 	}
 	if m.head == nil || m.head.Height() != latest.Height() {
 		m.head, m.recentBlocks = latest, nil
@@ -220,20 +221,6 @@ func (m *Monitor) followChain(now time.Time) error {
 		}
 	}
 	return nil
-}
-
-// measureLoad returns the share of the rates that the blocks of the last window have used. isBusy means that one of them is saturated, or
-// that they have kept this validator's execution busy. Transactions are then late although the leader is honest, and each copy of
-// one delays the others further.
-func (m *Monitor) measureLoad() (load float64, isBusy bool) {
-	var duration, cost, executionTime time.Duration
-	for _, block := range m.recentBlocks[max(len(m.recentBlocks)-int(m.capacity.CountWindowBlocks()), 0):] {
-		duration, cost, isBusy = duration+block.duration, cost+block.cost, isBusy || block.isSaturated
-		if !block.isFull {
-			executionTime += block.executionTime
-		}
-	}
-	return float64(cost) / float64(max(duration, 1)), isBusy || executionTime > duration*busyPercent/100
 }
 
 // getKnownHeight returns the highest height that this validator knows to be proposed.

@@ -107,8 +107,8 @@ func (m *Monitor) selectRelayBatch(queues [][]*witnessedTransaction, now time.Ti
 		m.relayShareUsedUntil, now.Add(-batchInterval - witnessTimeout), m.leaderChangedAt.Add(-batchInterval),
 	}, time.Time.Compare)
 	allowedLoad := float64(minWitnessCount + 1)
-	if load, isBusy := m.measureLoad(); isBusy {
-		allowedLoad = max(load, minRelayLoad)
+	if recent := m.measureWindow(); recent.isBusy {
+		allowedLoad = max(recent.load, minRelayLoad)
 	}
 	m.environment.Random.Shuffle(len(queues), reflect.Swapper(queues))
 	for m.relayShareUsedUntil.Before(now) && len(queues) > 0 {

@@ -44,9 +44,23 @@ func TestSaturatedLeaderWithUnevenBlocksGetsNoWaitAndNoFurtherRelays(t *testing.
 }
 
 func TestSaturatedLeaderHasLongerToValidateAHighTip(t *testing.T) {
-	h := newHarness(t)
-	h.declareLate(spec{Tip: 2 * ordinaryTip})
-	require.Equal(t, relayLeadBlocks+28, h.countExcusedBlocks(100, func() { h.addLoadedBlocks(true, 50) }))
+	for _, loadPercent := range []time.Duration{41, 70} {
+		h := newHarness(t)
+		h.declareLate(spec{Tip: 2 * ordinaryTip})
+		require.Equal(t, relayLeadBlocks+10, h.countExcusedBlocks(100, func() { h.addLoadedBlocks(true, loadPercent) }))
+	}
+}
+
+func TestLargeBlockCountsAsSaturatedOnlyAtALowLoad(t *testing.T) {
+	measureWait := func(loadPercent time.Duration) time.Duration {
+		h := newHarness(t)
+		h.addLoadedBlocks(true, loadPercent, loadPercent, loadPercent, loadPercent)
+		h.declareLate(spec{Tip: 2 * ordinaryTip})
+		h.addLoadedBlocks(true, loadPercent, loadPercent, 160)
+		return h.GetWait() - relayLeadTime
+	}
+	require.Equal(t, blockInterval/saturatedOrderDivisor, measureWait(40))
+	require.Equal(t, 160*time.Millisecond, measureWait(90))
 }
 
 func TestSaturatedLeaderGetsFewerRelays(t *testing.T) {
