@@ -82,19 +82,14 @@ func (p *Pool) renewEntry(e *Entry, source Source, now time.Time) {
 	}
 }
 
-// NewOutbidTest returns a function that reports whether an unvalidated transaction claims a higher tip than
-// half of the work of the recent full blocks paid. Without such blocks it is always false.
-func (p *Pool) NewOutbidTest() func(raw []byte) bool {
-	p.peerLocks.table.Lock()
-	defer p.peerLocks.table.Unlock()
-	if !p.congestion.hasFullBlock() {
-		return func([]byte) bool { return false }
+// PeekTransaction returns the effective tip and the nonce that an unvalidated transaction claims. It takes no lock.
+func (p *Pool) PeekTransaction(raw []byte) (tip int64, nonce uint64) {
+	var baseFee int64
+	if head := p.head.Load(); head != nil {
+		baseFee = head.nextBaseFee
 	}
-	medianTip, baseFee := p.congestion.findTip(2), p.head.Load().nextBaseFee
-	return func(raw []byte) bool {
-		offered, _ := peekOffer(raw)
-		return offered.getTip(baseFee) > medianTip
-	}
+	offered, nonce := peekOffer(raw)
+	return offered.getTip(baseFee), nonce
 }
 
 // AdmitReceived adds those of batch that may become executable, as far as their peers' quotas allow. A refusal gets no

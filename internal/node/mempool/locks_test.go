@@ -51,7 +51,6 @@ func TestRequestsQueueAtGatesThatConsensusDoesNotPass(t *testing.T) {
 		func() { p.GetCompetingTip() },
 		func() { p.GetStatus() },
 		func() { p.RenewPooled([][]byte{raw}, func(int) Source { return Source{} }) },
-		func() { p.NewOutbidTest() },
 		func() { p.RenewQueued([][]byte{raw}, func(int) Source { return Source{} }) },
 		func() { _ = p.AdmitReceived(nil) },
 	}

@@ -450,6 +450,38 @@ func TestLeaderIsSaturatedWhileItsExecutionIsAWindowBehind(t *testing.T) {
 	require.True(t, node.path.isSaturated())
 }
 
+func TestLeaderValidatesHalfByTipAndHalfInThePeersOrder(t *testing.T) {
+	const half = mempool.MaxBatchWeight / 2
+	node := newModelNode(t, 0)
+	var backlog [][]byte
+	for tip := range int64(1000) {
+		backlog = append(backlog, node.newTransaction(newSender, 1024+tip, lightCost))
+	}
+	node.queueTransactions(mempool.KindForwarded, 1, backlog...)
+	node.runJob()
+	pooled := slices.DeleteFunc(slices.Clone(backlog), func(raw []byte) bool { return !node.isPooled(raw) })
+	require.Equal(t, slices.Concat(backlog[:half], backlog[len(backlog)-half:]), pooled)
+}
+
+func TestLowTipsGetATurnBehindAnUnvalidatedBacklogThatOutbidsThem(t *testing.T) {
+	node := newModelNode(t, 0)
+	users := node.newTransactions(mempool.MaxBatchWeight/2, newSender, 1, lightCost)
+	node.queueTransactions(mempool.KindForwarded, 1, append(node.newTransactions(3000, 1, 100, lightCost), users...)...)
+	node.runJob()
+	require.True(t, node.isPooled(users[len(users)-1]))
+}
+
+func TestRisingTipsOfOneSenderAreValidatedInOrderOfTheNonces(t *testing.T) {
+	node := newModelNode(t, 0)
+	var chain [][]byte
+	for tip := range int64(1000) {
+		chain = append(chain, node.newTransaction(1, 1024+tip, lightCost))
+	}
+	node.queueTransactions(mempool.KindForwarded, 1, chain...)
+	node.runJob()
+	require.Equal(t, chain[:mempool.MaxBatchWeight], slices.DeleteFunc(slices.Clone(chain), func(raw []byte) bool { return !node.isPooled(raw) }))
+}
+
 func TestCreditCountsTheEntryNodesThatResend(t *testing.T) {
 	node := newModelNode(t, 0)
 	requireCredit := func(from quorum.ValidatorIndex, shareCount byte) {

@@ -23,13 +23,7 @@ func (r *Receiver) RequestCredit(from quorum.ValidatorIndex) {
 	defer r.mutex.Unlock()
 	requester := &r.peers[from]
 	if !requester.awaitsCredit { // A repeated request must not postpone the credit.
-		requester.awaitsCredit, requester.uncreditedCount = true, 0
-		for class, queue := range requester.queues {
-			if queueClasses[class].kind == mempool.KindForwarded {
-				requester.uncreditedCount += len(queue.items)
-			}
-		}
-		requester.uncreditedCount /= 2 // The other half covers the round trip.
+		requester.awaitsCredit, requester.uncreditedCount = true, len(requester.forwarded.byTip)/2 // The other half covers the round trip.
 	}
 	r.grantCredits()
 }

@@ -26,8 +26,8 @@ var errWrongHint = errkind.Invalidf("a forwarded transaction has a wrong sender 
 
 // Receiver is the side of the leader. It is safe for concurrent use.
 //
-// The peers that wait get equal weights of a batch, so a third of the validators gets at most a third, whatever they send. The classes
-// of a peer share its part. So a new leader starts with the best of every entry node's backlog, and a high tip overtakes that backlog.
+// The peers that wait get equal weights of a batch, so a third of the validators gets at most a third, whatever they send. A peer's
+// two queues share its part. So a new leader starts with the best of every entry node's backlog, and a high tip overtakes that backlog.
 //
 // Only a leader validates. Another validator keeps what it receives for a short time, because its term may be about to start.
 type Receiver struct {
@@ -76,30 +76,25 @@ func (r *Receiver) ReceiveBatch(from quorum.ValidatorIndex, kind mempool.Message
 	if len(missing) == 0 {
 		return
 	}
-	outbids := r.pool.NewOutbidTest()
 	r.mutex.Lock()
 	wasIdle := r.queuedWeight == 0
 	for _, index := range missing {
 		source := &r.peers[from]
-		queue, fingerprint := source.getQueue(queueClass{kind, outbids(encodings[index])}), maphash.Bytes(r.seed, encodings[index])
+		queue, fingerprint := source.getQueue(kind), maphash.Bytes(r.seed, encodings[index])
 		// At the limit on all queues, each can still hold one batch.
 		if queue.isQueued[fingerprint] || r.queuedWeight >= mempool.MaxSharedWeight/2 && queue.weight >= mempool.MaxBatchWeight {
 			continue
 		}
-		if len(queue.items) == 0 {
-			queue.isQueued = make(map[uint64]bool)
-		}
 		if source.weight == 0 {
 			r.waiting = append(r.waiting, source)
 		}
-		queue.isQueued[fingerprint] = true
 		// A copy keeps one item from retaining its whole message, which the weight would not count.
-		queued := item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind, receivedAt: now}
+		queued := &item{raw: slices.Clone(encodings[index]), fingerprint: fingerprint, from: from, kind: kind, receivedAt: now}
+		queued.tip, queued.nonce = r.pool.PeekTransaction(queued.raw)
 		if len(hints) > 0 && !source.hasSentWrongHint {
 			queued.hint = slices.Clone(hints[index*senderhint.Size:][:senderhint.Size])
 		}
-		queue.items = append(queue.items, queued)
-		queue.weight += mempool.ComputeWeight(queued.raw)
+		queue.addItem(queued)
 		r.addWeight(source, mempool.ComputeWeight(queued.raw))
 	}
 	r.mutex.Unlock()
@@ -127,12 +122,12 @@ func (r *Receiver) IsSaturated() bool {
 }
 
 // recordDelay follows the validation of batch.
-func (r *Receiver) recordDelay(batch []item) {
+func (r *Receiver) recordDelay(batch []*item) {
 	now, capacity := r.config.Now(), r.pool.GetCapacity()
 	isDelayed := func(since time.Time) bool { return now.Sub(since) >= maxValidationDelay }
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isDelayed(r.leadingSince) && slices.ContainsFunc(batch, func(next item) bool { return isDelayed(next.receivedAt) }) {
+	if isDelayed(r.leadingSince) && slices.ContainsFunc(batch, func(next *item) bool { return isDelayed(next.receivedAt) }) {
 		r.saturatedUntil.Store(new(now.Add(capacity.GetLoadMargin())))
 	}
 }
@@ -182,13 +177,13 @@ func (r *Receiver) startJobs() (deadline time.Time) {
 }
 
 // takeBatch also reports whether it has left transactions that no job will take.
-func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
+func (r *Receiver) takeBatch() (batch []*item, needsTick bool) {
 	mergeDelay := time.Duration(r.pool.GetLoad() * float64(maxMergeDelay))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.pendingJobCount--
 	r.nextMergeAt = r.config.Now().Add(mergeDelay)
-	batch = make([]item, 0, min(r.queuedWeight, mempool.MaxBatchWeight))
+	batch = make([]*item, 0, min(r.queuedWeight, mempool.MaxBatchWeight))
 	for batchWeight := 0; r.isLeading && r.queuedWeight > 0 && batchWeight < mempool.MaxBatchWeight; {
 		source := r.waiting[0]
 		if source.excessWeight == 0 {
@@ -208,7 +203,7 @@ func (r *Receiver) takeBatch() (batch []item, needsTick bool) {
 
 // removeKnown overwrites batch. It drops the items that have entered the pool while they were queued, and returns the repetitions within
 // batch separately. Several witnesses relay each late transaction at about the same time.
-func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
+func (r *Receiver) removeKnown(batch []*item) (unique, repeated []*item) {
 	isSeen, unique := make(map[uint64]bool, len(batch)), batch[:0]
 	for _, next := range r.renewItems(batch) {
 		if isSeen[next.fingerprint] {
@@ -222,8 +217,8 @@ func (r *Receiver) removeKnown(batch []item) (unique, repeated []item) {
 
 // renewItems returns those of items that need validation. It locks the pool only once: on saturated cores,
 // each wait for that mutex costs a pass through the scheduler's queue.
-func (r *Receiver) renewItems(items []item) (missing []item) {
-	encodings, missing := make([][]byte, len(items)), make([]item, 0, len(items))
+func (r *Receiver) renewItems(items []*item) (missing []*item) {
+	encodings, missing := make([][]byte, len(items)), make([]*item, 0, len(items))
 	for index, next := range items {
 		encodings[index] = next.raw
 	}
@@ -244,7 +239,7 @@ func (r *Receiver) validateBatch() {
 	}
 	batch, repeated := r.removeKnown(batch)
 	// Environment.DecodeReceived takes hints for the first encodings.
-	slices.SortStableFunc(batch, func(a, b item) int { return len(b.hint) - len(a.hint) })
+	slices.SortStableFunc(batch, func(a, b *item) int { return len(b.hint) - len(a.hint) })
 	encodings, hints := make([][]byte, 0, len(batch)), make([]byte, 0, len(batch)*senderhint.Size)
 	for _, next := range batch {
 		encodings, hints = append(encodings, next.raw), append(hints, next.hint...)
@@ -273,7 +268,7 @@ func (r *Receiver) validateBatch() {
 }
 
 // rejectPeer follows a transaction or a hint that no honest peer sends. It drops the other transactions of that peer.
-func (r *Receiver) rejectPeer(invalid item, err error) {
+func (r *Receiver) rejectPeer(invalid *item, err error) {
 	r.mutex.Lock()
 	isPeer := int(invalid.from) < len(r.peers)
 	if isPeer && errors.Is(err, errWrongHint) {
@@ -289,7 +284,7 @@ func (r *Receiver) dropQueues(isDropped func(*peer) bool) {
 		if !isDropped(source) {
 			return false
 		}
-		source.uncreditedCount, source.queues = 0, [len(queueClasses)]peerQueue{}
+		source.uncreditedCount, source.forwarded, source.relayed = 0, peerQueue{}, peerQueue{}
 		r.addWeight(source, -source.weight)
 		return true
 	})

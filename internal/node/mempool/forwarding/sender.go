@@ -183,6 +183,8 @@ func (s *Sender) sendBatch(now time.Time) {
 	if s.isFollower() {
 		batch = s.selectUpstreamBatch()
 		s.queue = s.queue[len(batch):]
+	} else if slices.Contains(s.recipients, s.config.Self) { // Nothing is sent, so the leader need not rank its pool.
+		batch, s.queue = s.queue, nil
 	} else if batch, s.queue, isLimited = s.pool.SplitBacklog(s.queue); isLimited {
 		s.queue, s.resends = nil, append(s.resends, s.queue...)
 		pause = max(pause, s.pool.GetCapacity().BlockInterval/2) // Each split ranks the backlog again.
