@@ -192,7 +192,12 @@ func TestWorkOfEveryOperationIsStable(t *testing.T) {
 	t.Parallel()
 	const releasedDigest = "fe5f13c43c7533cf67acb2d5c25b0b256abf179a2c6c4262a1a1bd29afc7d319"
 	workloads := append(listOpcodeWorkloads(), listPrecompileWorkloads(t)...)
-	for version, expected := range map[uint32]string{2: releasedDigest, 3: releasedDigest, 4: "b8b5c5dde92422456e73a9f676db20361e21539511bc8da1f79d6c3a1e753ca6"} {
+	for version, expected := range map[uint32]string{
+		2: releasedDigest,
+		3: releasedDigest,
+		4: "b8b5c5dde92422456e73a9f676db20361e21539511bc8da1f79d6c3a1e753ca6",
+		5: "08bddf769fe9ee00644d215ad0263414ac5f9a97069d69075edb70bf7331e13c",
+	} {
 		h, digest := newSurveyHarness(t, version, workloads), sha256.New()
 		for index, w := range workloads {
 			gasLimit := loopReserveGas + 40*uint64(len(w.input))

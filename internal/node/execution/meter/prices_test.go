@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // measureCallWork returns the total work of one successful call of recipient, in a state where target has code.
@@ -46,7 +47,7 @@ func TestSenderPaysTheCallDataFloorAndTheEstimateCoversIt(t *testing.T) {
 
 // requireAffordableOperations checks the processor time of one second's budget, if each addedWork admits operationCount operations.
 // It counts operations, so the speed of the test's own machine does not matter.
-func requireAffordableOperations(t *testing.T, operationCount, addedWork int64, operationTime time.Duration) {
+func requireAffordableOperations(t testing.TB, operationCount, addedWork int64, operationTime time.Duration) {
 	const maxProcessorTime = 2400 * time.Millisecond
 	processorTime := time.Duration(1000*protocol.GetCurrentRules().WorkPerMillisecond.Total*operationCount/addedWork) * operationTime
 	require.LessOrEqual(t, processorTime, maxProcessorTime, "processor time")
@@ -77,4 +78,14 @@ func TestBudgetOfOneSecondAdmitsOnlyTheColdReadsThatTheCoresCanMake(t *testing.T
 		}
 		requireAffordableOperations(t, readCount, measureReadWork(2*readCount)-measureReadWork(readCount), readTime)
 	}
+}
+
+func TestBudgetOfOneSecondAdmitsOnlyTheRandomOpcodesThatTheCoresCanRun(t *testing.T) {
+	t.Parallel()
+	// opcodeTime is that of BenchmarkWorkSurvey/random/stack/baseline.
+	const opcodeTime, opcodeCount = 10 * time.Nanosecond, 1000
+	opcodes := bytes.Repeat([]byte{byte(vm.PUSH0), byte(vm.POP)}, opcodeCount/2)
+	work := measureCallWork(t, bytes.Repeat(opcodes, 2), target, nil) - measureCallWork(t, opcodes, target, nil)
+	requireAffordableOperations(t, opcodeCount, work, opcodeTime*4/5)
+	knownbug.ExpectFailure(t, "processor time", func(t testing.TB) { requireAffordableOperations(t, opcodeCount, work, opcodeTime) })
 }
