@@ -12,6 +12,7 @@ The *mutex* is the pool's. Clients and peers reach it through one gate each, so 
 | A send that is refused before its recovery | A hash, and a lookup in the index | The client's throttle, before the lookup | Client gate and mutex, for a map lookup |
 | A retry of a pooled send | 23 steps | The throttle | The same |
 | Any other send | A sender recovery, three state reads, and about 330 steps. Up to 4,096 more below the sender's other nonces, and up to 129 evictions for a large one. | Its fee. Otherwise the throttle, after the recovery. Before it, the recovery queue gives clients equal shares of half of the cores, and drops a canceled request. | The queue's own, then client gate and mutex. None during the recovery or the reads. |
+| A resend of a transaction of the last 5 to 10 s | A hash, and a lookup in the index | The throttle, before the lookup | Client gate and mutex, for a map lookup |
 | A resend of a transaction in an old block | Decompressing that block | The client's share of the read workers | None of the pool's |
 | The pending nonce, a pending transaction, the suggested tip | Under 100 steps; the tip sorts the last second's payments once a block | The read workers | Client gate and mutex |
 | A follower's batch | 256 sends, without the lookup | The link's 2 MiB a second, and the recovery queue | As a send; the epoch's read lock |
