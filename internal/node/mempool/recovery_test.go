@@ -181,6 +181,20 @@ func TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions(t *testing.T) {
 	require.Zero(t, countRefusalsBesideBots(t, minPacedRate/2, minPacedRate/4))
 }
 
+func TestManySingleRequestsDoNotMakeASmallClientOneOfTheLargest(t *testing.T) {
+	var queue turnQueue
+	var bot, wallet turnEntry
+	for index := range 30 {
+		bot = queue.addValue(Client{Address: "bot"}, nil)
+		queue.addValue(Client{Address: index}, nil)
+	}
+	for range 3 {
+		wallet = queue.addValue(Client{Address: "wallet"}, nil)
+	}
+	require.True(t, bot.isAmongLargest())
+	require.False(t, wallet.isAmongLargest())
+}
+
 func TestOnlyItsLengthBoundsTheQueueWhileBlocksHaveRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		results := make(chan struct{})
