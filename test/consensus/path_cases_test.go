@@ -267,6 +267,7 @@ func listPathCases() map[string]pathCase {
 			}), func(c *scenario) { c.Streams[0].OutbidPercent = 0 }),
 			check: requireP99("users", 0, 1500*time.Millisecond),
 		},
+		"wrong estimates on a leader that lacks its results": {scenario: simulation.DrawScenario(734), minSeed: 734},
 		"one leader slows down": {
 			scenario: newMission(12*second, nil, fault{From: second, To: 12 * second, LeaderCount: 1, Slowdown: 5}), check: requireP99("users", 0, 4*second),
 		},

@@ -184,9 +184,9 @@ func (p *LeaderPool) selectAcknowledgement(latest, executed protocol.CertifiedCh
 }
 
 // isSaturated reports whether this leader's validation or execution is behind. On machines far below the rates, the window fills only
-// after seconds, and transactions would be late meanwhile in blocks with room.
+// after seconds, and transactions would be late meanwhile in blocks with room. So would they if wrong estimates leave room.
 func (p *LeaderPool) isSaturated() bool {
-	return p.receiver.IsSaturated() || p.IsBehind(p.GetFinalizedHeight())
+	return p.receiver.IsSaturated() || p.IsBehind(p.GetFinalizedHeight()) || p.IsUncertain()
 }
 
 // NewOrdering implements Path.

@@ -160,6 +160,25 @@ func TestLateTransactionsDoNotExtendTheLeadOfTheTipList(t *testing.T) {
 	require.InDelta(t, lateCount/2, next.CountTipEntries(), 2)
 }
 
+func TestLeaderIsUncertainOnlyWhileWrongEstimatesLimitItsProposals(t *testing.T) {
+	const expectedCost = 40 * time.Millisecond
+	for cost, isUncertain := range map[time.Duration]bool{expectedCost: false, expectedCost / 4: true} {
+		node := newModelNode(t, 0)
+		node.teachCosts(expectedCost)
+		node.forwardTransactions(1, node.newTransactions(40, newSender, 1, cost, func(spec *mempooltest.Transaction) { spec.Callee = uint64(expectedCost) })...)
+		known := node.commitProposal()
+		unknown := node.proposePayload(known.Height())
+		require.False(t, node.path.IsUncertain(), "the result of the parent is known")
+		last := node.proposePayload(known.Height())
+		require.Equal(t, isUncertain, node.path.IsUncertain(), "transactions of %s", cost)
+
+		node.executePayload(unknown)
+		node.executePayload(last)
+		node.proposePayload(last.Height)
+		require.False(t, node.path.IsUncertain())
+	}
+}
+
 func TestLateTransactionOfAnUnexecutedPayloadOfAnotherLeaderIsProposedAgain(t *testing.T) {
 	node := newModelNode(t, 0)
 	late, other := node.newTransaction(newSender, 9, lightCost), node.newTransaction(newSender, 9, lightCost)

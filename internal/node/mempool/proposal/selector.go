@@ -10,8 +10,8 @@
 package proposal
 
 import (
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -32,9 +32,10 @@ type Selector struct {
 	environment mempool.Environment
 	pool        *mempool.Pool
 
-	mutex sync.Mutex
-	// limitedHeights has the recent heights whose proposals left entries waiting because of the estimates.
-	limitedHeights []protocol.Height
+	isUncertain atomic.Bool
+
+	mutex   sync.Mutex
+	history history
 	// lastTimestamp is that of the last proposal. Other leaders have built the ancestors up to inheritedHeight.
 	lastTimestamp   protocol.Timestamp
 	inheritedHeight protocol.Height
@@ -70,12 +71,8 @@ func (s *Selector) SelectTransactions(parent *protocol.SealedPayload, timestamp 
 		next.requiresAuthorities = true
 		filled = s.fillPayload(next)
 	}
-	s.limitedHeights = slices.DeleteFunc(s.limitedHeights, func(height protocol.Height) bool {
-		return height > parent.Height || height < filled.lastKnownHeight
-	})
-	if filled.isLimited {
-		s.limitedHeights = append(s.limitedHeights, parent.Height+1)
-	}
+	s.history.addProposal(filled.ownProposal)
+	s.isUncertain.Store(filled.lacksResults && s.history.hasDoubtfulLimit())
 	var lists protocol.TransactionLists
 	for _, e := range filled.entries {
 		list := filled.listBySender[e.Sender]
@@ -84,31 +81,36 @@ func (s *Selector) SelectTransactions(parent *protocol.SealedPayload, timestamp 
 	return lists
 }
 
+// IsUncertain reports whether estimates that were recently wrong limit the proposals, before the results can correct them. The next
+// blocks may then have room that this leader cannot foresee. It does not block.
+func (s *Selector) IsUncertain() bool { return s.isUncertain.Load() }
+
 // selection is a payload that is being filled.
 type selection struct {
+	ownProposal
 	// entries is in order of selection.
 	entries      []*mempool.Entry
 	listBySender map[common.Address]protocol.List
 	byteCount    int
-	// isLimited means that the estimates left entries waiting.
-	isLimited       bool
-	lastKnownHeight protocol.Height
+	// lacksResults means that this node has not executed the parent.
+	lacksResults bool
 }
 
 // fillPayload returns an empty selection if the chain cannot be read, which Pool.Tick reports.
 func (s *Selector) fillPayload(next request) *selection {
-	filled := &selection{listBySender: make(map[common.Address]protocol.List)}
+	filled := &selection{ownProposal: ownProposal{height: next.parent.Height + 1}, listBySender: make(map[common.Address]protocol.List)}
 	_ = s.pool.Inspect(func(view *mempool.View) {
 		expected := forecastAncestors(view, s.environment.Chain, next.parent, s.inheritedHeight)
 		if expected == nil {
 			return
 		}
-		filled.lastKnownHeight = expected.lastKnown.Height()
-		// Witnesses count a block against the leader if it is not full, or if its tip list ran out, whatever the estimates were.
 		last := expected.lastKnown
+		wasLimited := s.history.addResult(view.Capacity, last)
+		filled.lacksResults = last.Height() < next.parent.Height
+		// Witnesses count a block against the leader if it is not full, or if its tip list ran out, whatever the estimates were.
 		wasShort := !view.Capacity.IsFull(last.GetUsage()) || last.GetBalance().TipLead < -view.Capacity.BlockInterval/2
 		mayBeShort := next.parent.Height >= last.Height()+toleratedShortBlocks && next.parent.Height%toleratedShortBlocks == 0
-		filled.addEntries(next, expected, mayBeShort || wasShort && slices.Contains(s.limitedHeights, filled.lastKnownHeight))
+		filled.addEntries(next, expected, mayBeShort || wasShort && wasLimited)
 	})
 	return filled
 }
@@ -121,7 +123,8 @@ func (s *selection) addEntries(next request, expected *forecast, addsLate bool) 
 	reserve := protocol.Work{Total: capacity.MaxBudget.Total / reserveDivisor, Serial: capacity.MaxBudget.Serial / reserveDivisor, Bytes: capacity.MaxBudget.Bytes / reserveDivisor}
 	hasRoom := func() bool { return meter.GetRoom().Subtract(reserve).IsPositive() }
 	addCandidate := func(c *mempool.Candidate, list protocol.List) {
-		meter.AddPaid(list, c.Estimate)
+		s.estimatedCost += meter.AddPaid(list, c.Estimate).Cost
+		s.isOverfilled = s.isLimited
 		expected.addEntry(c.Entry)
 		s.entries, s.listBySender[c.Sender], s.byteCount = append(s.entries, c.Entry), list, s.byteCount+len(c.Raw)
 	}
