@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/node/statesync/history"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 )
 
 func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
@@ -23,6 +25,10 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 		Route: settings.Route, Directory: filepath.Join(v.config.DerivedDirectory, "snapshot"),
 		NeedsEveryBlock: v.config.External.Archive || v.config.State.History == FullHistory, HasConfiguredUpstream: v.config.isFollower(),
 		ExecutePayloads: v.executor.ExecutePayloads, ObserveOutputs: e.importedCoins.ObserveOutputs,
+		GetLoad: func() snapshot.Load {
+			index := slices.Index(e.engine.NextLeaders(2), e.self)
+			return snapshot.Load{IsLeader: index == 0, IsNextLeader: index == 1, IsBusy: v.path.HasBacklog() || v.path.IsCongested()}
+		},
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/inventory"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/node/statesync/history"
+	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -58,7 +59,7 @@ func (h *harness) newSyncer(index int, stores statesynctest.Stores) *Syncer {
 		Payloads: payloads, Observer: stores.Observer, Chain: chain, Checkpoints: stores.Tracker, Readiness: stores.Tracker, Logger: h.Logger,
 	}
 	return New(Config{
-		Config: historyConfig, Route: RouteAuto, Directory: h.t.TempDir(),
+		Config: historyConfig, Route: RouteAuto, Directory: h.t.TempDir(), GetLoad: func() snapshot.Load { return snapshot.Load{} },
 		ObserveOutputs: func(records []recordstore.Record) { h.importedCount.Add(int64(len(records))) },
 		ExecutePayloads: func(ctx context.Context) error {
 			for chain != h.Source.Chain {

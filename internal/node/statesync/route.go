@@ -53,6 +53,7 @@ type routeSelector struct {
 	// residualLag is the least number of blocks by which this node has been behind since its last
 	// snapshot, or 0. Another snapshot would leave it about as far behind.
 	residualLag uint64
+	trend       lagTrend
 
 	observed                     replayProgress
 	executionMeter, indexerMeter rateMeter
@@ -79,6 +80,7 @@ func (r *routeSelector) observeReplay(now time.Time, observed replayProgress) {
 	if observed.isPreloading {
 		r.executionMeter = nil
 	}
+	r.trend.observeLag(observed.executed)
 	r.residualLag = min(r.residualLag, observed.executed.countRemaining())
 	executing, indexing := r.executionMeter.estimateDuration(now, observed.executed), r.indexerMeter.estimateDuration(now, observed.indexed)
 	// The height of the index is 0 until an external peer has announced a chain.
@@ -101,7 +103,14 @@ func (r *routeSelector) prefersSnapshot(delay time.Duration) bool {
 	}
 	snapshotDuration := delay + installDuration + time.Duration(r.snapshotBytes)*(time.Second/snapshotBytesPerSecond)
 	isFaster := r.replayDuration > snapshotDuration && r.observed.executed.countRemaining()-r.residualLag >= snapshot.Interval
-	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster
+	return r.route == RouteSnapshot || r.observed.needsSkippedPayload || isFaster && !r.wouldFallBehindAgain()
+}
+
+// wouldFallBehindAgain reports whether the speed of execution causes the lag. A snapshot does remove the other causes:
+// a stall, as on a pruned block, and an index that is far behind.
+func (r *routeSelector) wouldFallBehindAgain() bool {
+	isIndexBehind := r.needsIndex && r.observed.indexed.countRemaining() > maxSteadyIndexLag
+	return r.trend.isExecutionTooSlow() && r.replayDuration != stalledDuration && !isIndexBehind
 }
 
 // shouldInstall counts only the blocks that the snapshot at height skips. The state that follows an index is selected later.
@@ -123,6 +132,7 @@ func (r *routeSelector) selectFirstKind() snapshot.Kind {
 }
 
 // recordInstallation makes the blocks that follow a snapshot a new decision, whatever route was configured.
+// The blocks that were finalized during the download do not count as an absence.
 func (r *routeSelector) recordInstallation() {
-	*r = routeSelector{route: RouteAuto, snapshotBytes: r.snapshotBytes, residualLag: math.MaxUint64}
+	*r = routeSelector{route: RouteAuto, snapshotBytes: r.snapshotBytes, residualLag: math.MaxUint64, trend: lagTrend{networkHeight: math.MaxUint64}}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// Directory holds the downloaded chunks until their snapshot is installed. Its parent holds index and state.
 	Directory string
 
+	// GetLoad is that of snapshot.Config.
+	GetLoad func() snapshot.Load
 	// ExecutePayloads feeds Payloads to Chain until ctx ends. It is called again after each snapshot.
 	ExecutePayloads func(ctx context.Context) error
 	// ObserveOutputs receives the records of an imported index, concurrently. It must not retain them.
@@ -76,7 +78,7 @@ func New(config Config) *Syncer {
 	s.snapshotServer, s.snapshots = snapshot.Open(snapshot.Config{
 		Network: config.Network, Signer: config.Signer, Directory: config.Directory, UploadLimiter: s.History.GetUploadLimiter(),
 		Payloads: config.Payloads, Observer: config.Observer, Chain: config.Chain, Readiness: config.Readiness,
-		ObserveOutputs: config.ObserveOutputs, Logger: config.Logger,
+		ObserveOutputs: config.ObserveOutputs, GetLoad: config.GetLoad, Logger: config.Logger,
 	}, config.Mesh, s.History)
 	return s
 }

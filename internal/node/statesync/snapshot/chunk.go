@@ -35,6 +35,8 @@ type chunkSource struct {
 type chunkPosition struct {
 	section  int
 	startKey []byte
+	// byteCount is the size of the chunk, once it has been hashed.
+	byteCount int
 }
 
 // readChunk returns a chunk, which may use the capacity of buffer, and the start of the section's

@@ -80,6 +80,7 @@ func (h *harness) buildConfig(index int, stores statesynctest.Stores) Config {
 	return Config{
 		Network: h.validators.Network, Signer: h.validators.Signers[index], Directory: h.directory, UploadLimiter: rate.NewLimiter(rate.Inf, targetChunkBytes),
 		Payloads: stores.Payloads, Observer: stores.Observer, Chain: stores.Chain, Readiness: stores.Tracker, Logger: h.Logger,
+		GetLoad:        func() Load { return Load{} },
 		ObserveOutputs: func(records []recordstore.Record) { h.importedCount.Add(int64(len(records))) },
 	}
 }

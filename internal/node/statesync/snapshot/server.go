@@ -69,6 +69,9 @@ type Server struct {
 	openLimiters [][kindCount]*rate.Limiter
 	buildSignals [kindCount]chan struct{}
 	getDiskUsage func(directory string) (vfs.DiskUsage, error)
+	pacer        *pacer
+	// stopped is closed when the context of Run ends.
+	stopped chan struct{}
 
 	mutex  sync.Mutex
 	leases [][kindCount]lease
@@ -81,6 +84,7 @@ func newServer(config Config) *Server {
 	s := &Server{
 		config: config, buildSignals: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		getDiskUsage: vfs.Default.GetDiskUsage, leases: make([][kindCount]lease, config.countPeers()),
+		pacer: newPacer(config.GetLoad), stopped: make(chan struct{}),
 	}
 	for range s.leases {
 		s.openLimiters = append(s.openLimiters, [...]*rate.Limiter{newOpenLimiter(), newOpenLimiter()})
@@ -100,6 +104,7 @@ func (s *Server) Run(ctx context.Context) error {
 		for err == nil && concurrency.Sleep(ctx, expiryInterval) {
 			err = s.expireSnapshots()
 		}
+		close(s.stopped)
 		s.mutex.Lock()
 		s.isStopped = true
 		s.mutex.Unlock()
@@ -329,8 +334,10 @@ func (s *Server) buildManifest(ctx context.Context, held *heldSnapshot, built ma
 		}
 		if len(chunk) > 0 {
 			hash, section := hashChunk(chunk), &built.Sections[position.section-start]
+			position.byteCount = len(chunk)
 			positions[hash], *section = position, append(*section, chunkRef{hash, uint64(len(chunk))})
 		}
+		s.pacer.waitForBudget(s.stopped, built.Part.getKind(), len(chunk))
 		if position.startKey = nextKey; nextKey == nil {
 			position.section++
 		}
@@ -353,7 +360,7 @@ func (s *Server) serveChunk(from quorum.ValidatorIndex, request []byte) ([]byte,
 		return nil, err
 	}
 	chunk, err := readChunk()
-	waitForBytes(s.config.UploadLimiter, len(chunk))
+	waitForTokens(s.stopped, s.config.UploadLimiter, len(chunk))
 	return chunk, err
 }
 
@@ -376,6 +383,7 @@ func (s *Server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 			return func() ([]byte, error) { return encodedManifest, nil }, nil
 		}
 		return func() ([]byte, error) {
+			s.pacer.waitForBudget(s.stopped, held.first.Part.getKind(), position.byteCount)
 			chunk, _, err := held.readChunk(position, make([]byte, 0, targetChunkBytes+outputRecordBytes))
 			if err != nil {
 				// A download waits for the validators that offer its snapshot.
@@ -385,11 +393,4 @@ func (s *Server) reserveChunk(from quorum.ValidatorIndex, hash common.Hash) (rea
 		}, nil
 	}
 	return nil, errkind.Unavailablef("chunk %s is not held, or the download quota of its snapshot is used", hash)
-}
-
-// waitForBytes takes byteCount tokens, a burst at a time, so that concurrent callers alternate.
-func waitForBytes(limiter *rate.Limiter, byteCount int) {
-	for ; byteCount > 0; byteCount -= limiter.Burst() {
-		time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
-	}
 }

@@ -5,6 +5,7 @@
 // Invariants:
 //   - No chunk is used unless it matches a manifest that f+1 validators signed.
 //   - No snapshot is held or hashed unless a peer asks for it.
+//   - A validator that leads or is busy hashes and serves at a low rate, whoever asks. That rate is never 0.
 //   - A snapshot is held while some peer renews a lease on it. A peer has one lease of each kind, so it
 //     keeps at most one replaced index and one replaced state on the disk of a validator.
 //   - A build or a download has no time limit while an honest validator is sure to be working on it.
@@ -53,6 +54,8 @@ type Config struct {
 	Directory string
 	// UploadLimiter counts bytes.
 	UploadLimiter *rate.Limiter
+	// GetLoad is called concurrently, once for each chunk that a Server hashes or serves.
+	GetLoad func() Load
 
 	Payloads  *payloadlog.Log
 	Observer  *observer.Observer
