@@ -17,6 +17,8 @@ const (
 	maxQueueAge = 2 * time.Second
 	// congestionMemory is the chain time for which a full block sustains refusals, and counts in the competing tip and the load.
 	congestionMemory = time.Second
+	// overloadMemory is the chain time for which a refusal shows an overload. It covers the pauses in which a node's backlog builds up again.
+	overloadMemory = 3 * maxQueueAge
 	// fullLoadRate is the number of transactions a second at which GetLoad is 1.
 	fullLoadRate = 12_000
 )
@@ -54,10 +56,11 @@ type congestion struct {
 	// levels has the payments of blocks from the highest tip on, with cumulative costs. It is nil until it is needed.
 	levels []payment
 	drain  drainMeter
-	// overloadTime is what remains of congestionMemory since usesCapacity was last true. Refusals need it to be positive.
+	// overloadTime is what remains of overloadMemory.
 	overloadTime time.Duration
 	// oldestAge is the highest age of a submission, and waitingCost the cost of those that await a proposal.
-	oldestAge, waitingCost time.Duration
+	oldestAge   time.Duration
+	waitingCost backlogCost
 	// refusedTips has the highest refused tip for each round of the turn list that has a submission of maxQueueAge.
 	refusedTips map[int]int64
 	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
@@ -87,9 +90,7 @@ func (c *congestion) addBlock(block recentBlock) {
 	for c.sumDurations()-c.blocks[0].duration >= congestionMemory {
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
-	if c.overloadTime -= block.duration; c.usesCapacity() {
-		c.overloadTime = congestionMemory
-	}
+	c.overloadTime = max(c.overloadTime-block.duration, 0)
 }
 
 func (c *congestion) sumDurations() (sum time.Duration) {
@@ -103,14 +104,20 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
-// usesCapacity reports whether the recent blocks used half of the rates, or two fifths of this node's time. Others are
+// usesCapacity reports whether the recent blocks used a third of the rates, or of this node's time. Others are
 // full only because their leader is slow, and do not show an overload of the network.
 func (c *congestion) usesCapacity() bool {
 	var cost, executionTime time.Duration
 	for _, block := range c.blocks {
 		cost, executionTime = cost+block.cost, executionTime+block.executionTime
 	}
-	return max(2*cost, 5*executionTime/2) >= c.sumDurations()
+	return 3*max(cost, executionTime) >= c.sumDurations()
+}
+
+// showsOverload reports whether full blocks, and not an outage, explain the backlog. In a recovery, submissions age behind the
+// backlog of the last outage. A further outage then counts only until they reach maxQueueAge, or repeated ones would admit any overload.
+func (c *congestion) showsOverload(window time.Duration) bool {
+	return c.overloadTime > 0 || c.oldestAge >= maxQueueAge || c.oldestAge >= window/2 && c.drain.recoveryTime == 0
 }
 
 // IsCongested implements Load.
@@ -124,7 +131,7 @@ func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
 	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
 	p.followsOutage.Store(c.drain.recoveryTime > 0)
-	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.waitingCost, c.unappliedTime = nil, nil, nil, 0, 0, 0
+	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.waitingCost, c.unappliedTime = nil, nil, nil, 0, backlogCost{}, 0
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return
 	}
@@ -135,9 +142,12 @@ func (p *Pool) updateRefusals() {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
 		}
 	}
-	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost) || c.overloadTime <= 0 {
+	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost, len(p.peers)) || c.overloadTime == 0 && !c.usesCapacity() {
 		clear(c.refusedTips)
 		clear(c.isHeavy)
+	}
+	if len(c.isHeavy) > 0 {
+		c.overloadTime = overloadMemory
 	}
 	// If higher tips wait too, they exceed what the tip list takes. The suggested tip then keeps rising just above them, and
 	// would admit an unlimited backlog, so only a large step is admitted.
@@ -172,7 +182,8 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 			}
 		}
 	}
-	c.oldestAge, c.waitingCost = max(c.oldestAge, oldestAge), c.waitingCost+cost+waitingCost
+	c.oldestAge = max(c.oldestAge, oldestAge)
+	c.waitingCost.addSender(cost + waitingCost)
 	if oldestAge >= maxQueueAge {
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}

@@ -8,9 +8,18 @@ const (
 	// maxRecoveryTime bounds the chain time of a recovery. A block with room counts roomFactor times its duration.
 	maxRecoveryTime = 30 * time.Second
 	roomFactor      = 10
-	// In a recovery, a backlog may grow to growthFactor times the one that the outage left, or to the work of 1/outageDivisor of the outage.
-	growthFactor, outageDivisor = 2, 8
+	// In a recovery, a backlog may grow to growthFactor times the one that the outage left.
+	growthFactor = 2
+	// It may also hold an equal share of the work that accrued in the outage, and 1/senderDivisor of that work for one sender.
+	senderDivisor = 8
 )
+
+// backlogCost is that of the submissions that await a proposal.
+type backlogCost struct{ sum, largestSender time.Duration }
+
+func (b *backlogCost) addSender(cost time.Duration) {
+	b.sum, b.largestSender = b.sum+cost, max(b.largestSender, cost)
+}
 
 // drainMeter tells an overload from the backlog of an outage, such as the term of a leader with costly payloads. Both have old
 // submissions behind full blocks, but only the latter shrinks without refusals. The zero value has seen no draining.
@@ -19,9 +28,9 @@ type drainMeter struct {
 	credit int
 	// earnedCredit comes from the blocks since the last call of closeInterval.
 	earnedCredit int
-	// For recoveryTime, a backlog of up to recoveryWeight or up to recoveryCost counts as draining.
-	recoveryTime, recoveryCost time.Duration
-	recoveryWeight             int
+	// recoveryTime is what remains of maxRecoveryTime. The other fields are the arguments of startRecovery.
+	recoveryTime, outageDuration time.Duration
+	outageWeight                 int
 }
 
 func (m *drainMeter) addAdmitted(weight int) { m.credit = max(m.credit-weight*drainDenominator, 0) }
@@ -38,12 +47,13 @@ func (m *drainMeter) addBlock(block *recentBlock) {
 // startRecovery follows an outage of outageDuration that has left submissions of backlogWeight. The next leader serves the entry nodes
 // unevenly, and clients move their transactions between them. So one backlog can grow for seconds while their sum shrinks.
 func (m *drainMeter) startRecovery(outageDuration time.Duration, backlogWeight int) {
-	m.recoveryTime, m.recoveryCost, m.recoveryWeight = maxRecoveryTime, min(outageDuration, maxRecoveryTime)/outageDivisor, growthFactor*backlogWeight
+	m.recoveryTime, m.outageDuration, m.outageWeight = maxRecoveryTime, min(outageDuration, maxRecoveryTime), backlogWeight
 }
 
-// isRecovering reports whether a recent outage explains submissions of backlogWeight, of which backlogCost await a proposal.
-func (m *drainMeter) isRecovering(backlogWeight int, backlogCost time.Duration) bool {
-	return m.recoveryTime > 0 && (backlogWeight <= m.recoveryWeight || backlogCost <= m.recoveryCost)
+// isRecovering reports whether a recent outage explains the submissions of one of validatorCount entry nodes.
+func (m *drainMeter) isRecovering(backlogWeight int, cost backlogCost, validatorCount int) bool {
+	isWithinShare := cost.largestSender <= m.outageDuration/senderDivisor && cost.sum-cost.largestSender <= m.outageDuration/time.Duration(validatorCount)
+	return m.recoveryTime > 0 && (backlogWeight <= growthFactor*m.outageWeight || isWithinShare)
 }
 
 // closeInterval follows each change of the head, after which the submissions have backlogWeight. It reports whether the admissions

@@ -106,8 +106,8 @@ func (p *Pool) DiscardProposals() {
 	for _, e := range p.local.entries {
 		longestWait = max(longestWait, now.Sub(e.submission.admittedAt))
 	}
-	if c := &p.congestion; longestWait >= p.capacity.Window && (c.oldestAge < p.capacity.Window/2 || c.drain.recoveryTime > 0) {
-		p.congestion.drain.startRecovery(longestWait, p.local.weight)
+	if c := &p.congestion; longestWait >= p.capacity.Window && !c.showsOverload(p.capacity.Window) {
+		c.drain.startRecovery(longestWait, p.local.weight)
 		p.followsOutage.Store(true)
 	}
 	p.saturation.StartTerm(p.payloads.getKnownHeight())

@@ -329,6 +329,22 @@ func TestBacklogMayGrowForAWhileAfterAnOutage(t *testing.T) {
 	require.Positive(t, countRefusals(3, 1), "the backlog has doubled")
 }
 
+// A node in an overload alternates between refusing and admitting, and the change of leader finds it with young submissions.
+func TestChangeOfLeaderInAnOverloadDoesNotSuspendRefusals(t *testing.T) {
+	node := newModelNode(t, 3)
+	refused := node.newTransaction(newSender, 1, lightCost)
+	node.submitTransaction(refused)
+	node.commitFullBlocks(3*time.Second, 1)
+	require.True(t, node.path.GetStatus().IsRefusing)
+	node.commitTransactions(refused)
+	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+	node.advanceTime(time.Second)
+	node.leaders = node.leaders[1:]
+	node.advanceTime(0)
+	node.commitFullBlocks(2*time.Second, 1)
+	require.True(t, node.path.GetStatus().IsRefusing)
+}
+
 func TestSlowLeaderCausesNoRefusalOnAnIdleMachine(t *testing.T) {
 	const cost = 30 * time.Millisecond
 	for executionTime, isRefused := range map[time.Duration]bool{blockInterval / 4: false, blockInterval / 2: true} {
