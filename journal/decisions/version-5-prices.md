@@ -78,3 +78,5 @@ An opcode that is not translated takes about 10 ns if its dispatch is mispredict
 
 We left the interpreter's trace tier and the precompile as they are. In a profile of a validator at 12,000 transactions a second, the trace loop takes about 2% of the CPU time, the hashes of contracts 3.4%, and the digest of queries 1.3%.
 The rest of the 43% below the interpreter is mostly cache misses in the output index and the state.
+
+A hash cache of 4,096 entries instead of 128 gained nothing. `KECCAK256` took 7.7 instead of 6.0 µs of a mission transaction in three profiles each, and the whole took 87 to 102 against 92 to 100 µs in seven alternating runs.
