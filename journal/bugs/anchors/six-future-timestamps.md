@@ -24,3 +24,4 @@ The figures are from 100,000 random samples of exponential intervals, with a per
 
 **Tests.** `TestSeventeenFutureTimestampsDoNotMakeAnOldTipRecent` and `TestSixRecentTimestampsSufficeOnceThePeerAnnouncesANewBlock`. `TestEighteenFutureTimestampsDoNotMakeAnOldTipRecent` is expected to fail.
 `TestNetworkOnSignetBecomesSuperfinal` mines 18 recent blocks before its start instead of six.
+A real node on `regtest`, behind a mock peer that had stopped at six blocks dated an hour ahead, answered within 3 s without the fix. With it, the node refused for the 20 s of the test, and answered after a seventh block.

@@ -22,3 +22,5 @@ Found by a model, in a run of `catchup-full.toml` on seven machines.
 
 **Tests.** `TestPruningKeepsTheBodiesThatALaggingScriptIndexNeeds`, `TestPruningWaitsForTheScriptIndexAndThenContinues`, `TestPruningKeepsTheBodiesThatTheEndScanHasNotRead`, `TestResumeHeightIsThatOfTheSavedLayersUnlessABuildIsFaster` and `TestObsoleteBuildIsAbandonedAndRepeatedOnceTheTargetSlowsDown`.
 `TestPruningKeepsRecentAndOrphanedBodies` now waits for the script index before it compares the same set of bodies.
+On 4 processes with a spent window of 10, a pruning validator replayed 1,500 missed external blocks. It rebuilt the index without the fix, and did not with it. Both ended with 339 bodies. One run each.
+The tester's script for the restart after a reorg passes, with a receipt after 181 ms. `TestRestartAfterAReorgKeepsTheScriptIndex` adds deeper reorgs.

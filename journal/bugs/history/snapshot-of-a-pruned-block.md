@@ -15,3 +15,4 @@ Found by an independent model tester.
 **Cost.** None.
 
 **Tests.** `TestSearchSkipsTheSnapshotOfAPrunedBlock` and `TestSkipTargetInTheOwnLogNeedsNoPeer`.
+In the tester's script, the second validator now refused its clients for 3 s.

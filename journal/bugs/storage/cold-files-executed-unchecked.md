@@ -9,7 +9,7 @@ The highest file that fails counts as unreadable, and is fetched from peers alon
 
 **Rejected.** The same check in every read, which would give one RPC request unbounded work. A block already has fingerprints of its transactions.
 
-**Remaining.** If a gap or the end of the log follows the files, no hash exists to check them against. The node then still exits once a later block contradicts them.
+**Remaining.** If a gap or the end of the log follows the files, no hash exists to check them against. The node then still exits once a later block contradicts them. That was [fixed later](foreign-cold-files-before-a-gap.md).
 
 **Cost.** Two reads for each such file, once for each start that executes them.
 

@@ -25,3 +25,4 @@ A node that has no block after the restore adopts the end, like a newer backup.
 **Cost.** Nodes of 0.2.0 cannot link with these. No work without such an end. A repeated offer costs no signature check.
 
 **Tests.** `TestDiscardedChangeStopsNoRestoredValidator` runs real processes, which exited without the fix. `TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun` has both outcomes.
+The tester's script passes in its three variants, one run each.

@@ -22,3 +22,4 @@ After a mismatch, a binary search with the same test finds the fork, and the nod
 **Cost.** Up to four requests before an adoption, and for each step of the search. One or two right payloads below a fork stay unused.
 
 **Test.** `TestOnlyTheColdPayloadsBelowAForkAreAdopted`.
+On 4 processes, a validator kept only its cold file of 1,024 payloads, and returned to pruning peers that had been restored near block 113. Without the fix it exited. With it, it replayed 113 payloads and became current. One run each.

@@ -13,7 +13,7 @@ The list survives restarts, and ends with the epoch.
 **Rejected.** Filtering the certificates in consensus: checkpoint certificates and fetched history would do the same harm. A check by the returning node at its start: it may never restart.
 
 **Remaining.** A *lying* validator can replay those certificates until the new views have passed the old ones. Only a new epoch voids them.
-A tester once saw a follower answer from discarded blocks after a restore. In my one attempt it never became current, and exited at the first block that contradicted its own. Nothing prevents that answer by design.
+A tester once saw a follower answer from discarded blocks after a restore. In my one attempt it never became current, and exited at the first block that contradicted its own. That was [reproduced and fixed later](../readiness/follower-answers-from-discarded-blocks.md).
 
 **Cost.** None without `--absent`. A returning validator reconnects once more.
 
