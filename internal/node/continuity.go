@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus/continuity"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
@@ -52,6 +53,15 @@ func (v *validator) wireQuarantine(e *epoch) (err error) {
 		})
 	}
 	return err
+}
+
+// findRestore returns nil unless `pinchain recover` has permitted the validator to vote in e.
+func (e *epoch) findRestore() *epochs.Restore {
+	if e.isFollower() || e.quarantine.GetRecord() == nil {
+		return nil
+	}
+	record := e.quarantine.GetRecord()
+	return &epochs.Restore{Time: record.Time, AbsentPeers: record.Peers}
 }
 
 // StoppedValidator describes the data of a validator in its latest epoch, while PermitVoting has locked it.
@@ -104,7 +114,9 @@ func (v StoppedValidator) PrepareResumption() error {
 
 // QuarantinePeers makes the validator ignore exactly absentPeers, until each proves that it has no discarded block.
 func (v StoppedValidator) QuarantinePeers(absentPeers []quorum.ValidatorIndex) error {
-	return quarantine.LocateFile(vfs.Default, v.config.DataDirectory).Write(quarantine.Record{Epoch: v.Network.Epoch(), Peers: absentPeers})
+	return quarantine.LocateFile(vfs.Default, v.config.DataDirectory).Write(quarantine.Record{
+		Epoch: v.Network.Epoch(), Peers: absentPeers, Time: protocol.Timestamp(v.config.readClock().UnixMilli()),
+	})
 }
 
 // PermitVoting lets the stopped validator of config vote in its latest epoch, which it returns, without a proof that its consensus

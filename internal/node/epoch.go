@@ -182,7 +182,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},
 		IsQuorumAhead:  v.readiness.IsQuorumAhead,
-		IsRestored:     !e.isFollower() && e.quarantine.HasRecord(),
+		Restore:        e.findRestore(),
 		RetainedBlocks: v.config.Sync.RetainedBlocks,
 		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)

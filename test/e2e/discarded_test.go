@@ -115,6 +115,7 @@ func TestFollowerDoesNotAnswerFromDiscardedBlocks(t *testing.T) {
 	knownbug.ExpectFailure(t, "proof of the discarded block", func(t testing.TB) { require.Error(t, err, "proof of the discarded block") })
 }
 
+// The absent validator keeps running, so it offers the change both before and after the first new block.
 func TestDiscardedChangeStopsNoRestoredValidator(t *testing.T) {
 	runInParallel(t)
 	const absent = 3
@@ -125,7 +126,6 @@ func TestDiscardedChangeStopsNoRestoredValidator(t *testing.T) {
 	n.startValidator(0)
 	require.NoError(t, n.signChange(netchange.Edits{}, 4, 0, 1, 2)(t.Context()))
 	n.waitUntil(absent, func(status pinapi.NodeStatus) bool { return status.Epoch == 1 })
-	n.killValidator(absent)
 	n.restoreValidators(absent, backupDirectory, "--absent", "validator-3")
 	for index := range absent {
 		n.startValidator(index)
@@ -134,7 +134,6 @@ func TestDiscardedChangeStopsNoRestoredValidator(t *testing.T) {
 		n.sendTransfer(index)
 	}
 
-	n.startValidator(absent)
 	waitForOffer := func(index int) {
 		n.waitUntil(index, func(pinapi.NodeStatus) bool { return strings.Contains(n.readLog(index), "ignoring a change") })
 		require.Zero(t, n.waitForBlocks(index, 1).Epoch)

@@ -11,7 +11,18 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-var errConflictingEnd = errkind.Unavailablef("the end contradicts the blocks of this node")
+var (
+	errConflictingEnd = errkind.Unavailablef("the end contradicts the blocks of this node")
+	errDiscardedEnd   = errkind.Unavailablef("no restored validator has supplied the end")
+)
+
+// Restore describes an operator's permission to vote from a backup.
+type Restore struct {
+	// Time is that of the command.
+	Time protocol.Timestamp
+	// AbsentPeers are the validators that take no part.
+	AbsentPeers []quorum.ValidatorIndex
+}
 
 // conflict is a valid end that contradicts this node's log. Either a restore of the whole network has discarded that end,
 // or this node is in a second history beside a network that still runs.
@@ -22,16 +33,42 @@ type conflict struct {
 	err error
 }
 
-// newConflict takes the epoch after the end, and the unverified ends that follow it.
-func newConflict(next *protocol.Network, laterEnds []*protocol.EpochEnd, err error) *conflict {
-	c := &conflict{epochs: []*protocol.Network{next}, err: err}
+// listOfferedEpochs returns first, and the epochs that follow it up to the first invalid one of laterEnds.
+func listOfferedEpochs(first *protocol.Network, laterEnds []*protocol.EpochEnd) []*protocol.Network {
+	epochs := []*protocol.Network{first}
 	for _, end := range laterEnds {
-		if next, err = next.VerifyEnd(end); err != nil {
+		next, err := epochs[len(epochs)-1].VerifyEnd(end)
+		if err != nil {
 			break
 		}
-		c.epochs = append(c.epochs, next)
+		epochs = append(epochs, next)
 	}
-	return c
+	return epochs
+}
+
+// listParticipants returns the validators that the operator has not named as absent.
+func (s *Service) listParticipants() (participants []quorum.ValidatorIndex) {
+	for index := range quorum.ValidatorIndex(len(s.config.Network.Validators)) {
+		if s.config.Restore == nil || !slices.Contains(s.config.Restore.AbsentPeers, index) {
+			participants = append(participants, index)
+		}
+	}
+	return participants
+}
+
+func (s *Service) isParticipantAddress(address string) bool {
+	return slices.ContainsFunc(s.listParticipants(), func(index quorum.ValidatorIndex) bool { return s.config.Addresses[index] == address })
+}
+
+// isDiscardedByRestore covers the time before the first block after a restore, in which no end contradicts the log. If the last
+// offered epoch has no quorum without the participants, it continues only from the backup of one of them, which then supplies the ends.
+func (s *Service) isDiscardedByRestore(next *protocol.Network, laterEnds []*protocol.EpochEnd) bool {
+	last := s.config.Finalized.Load()
+	if s.config.Restore == nil || last.Timestamp >= s.config.Restore.Time || last.Hash == next.GetParentPayload().Hash {
+		return false
+	}
+	epochs := listOfferedEpochs(next, laterEnds)
+	return s.intersectsEveryQuorum(s.listParticipants(), epochs[len(epochs)-1])
 }
 
 // containsEnds reports whether ends, which are not empty, add nothing to c. c may be nil.
@@ -59,7 +96,7 @@ func (s *Service) resolveConflicts(ctx context.Context) {
 			s.config.Logger.Warn("ignoring a change that a restore of the whole network has discarded: stop the node that offers it, "+
 				"move its data_directory, derived_directory and key.json.epochs aside, and restart it",
 				"discarded_epoch", last.Epoch(), "change_height", latest.epochs[0].GetParentPayload().Height)
-		case hasQuorum || isCurrent || !s.config.IsRestored:
+		case hasQuorum || isCurrent || s.config.Restore == nil:
 			s.reportFailure(latest.err)
 			return
 		case !concurrency.Sleep(ctx, endPollInterval): // The node answers nothing until more validators connect.

@@ -1,7 +1,9 @@
 package epochs
 
 import (
+	"errors"
 	"log/slog"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,12 +11,13 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // newRestoredService returns a validator that does not answer yet, and has finalized another payload at height 5.
 func newRestoredService(t *testing.T, fixture *protocoltest.Fixture, index int, addresses []string) *Service {
 	return newService(t, fixture.Network, nil, fixture.Keys[index], index, addresses, func(config *Config) {
-		config.IsRestored, config.GetProgress = true, func() (protocol.Height, bool) { return 5, false }
+		config.Restore, config.GetProgress = new(Restore), func() (protocol.Height, bool) { return 5, false }
 		config.Finalized.Store((&protocol.Payload{PayloadHeader: protocol.PayloadHeader{Height: 5}}).Seal())
 	})
 }
@@ -56,6 +59,43 @@ func TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun(t *t
 				require.True(t, test.isIgnored)
 			}
 			require.Zero(t, getLatestEpoch(restored))
+		})
+	}
+}
+
+func TestEndBeforeTheFirstBlockAfterARestoreNeedsARestoredSource(t *testing.T) {
+	first := protocoltest.NewFixture(t, 4)
+	sameSet, otherSet := first.EndEpoch(t, 5, first.Keys), first.EndEpoch(t, 5, protocoltest.DeriveKeys(10, 4))
+	for name, test := range map[string]struct {
+		next        *protocoltest.Fixture
+		source      int
+		isPushed    bool
+		restoreTime protocol.Timestamp
+		isAdopted   bool
+	}{
+		"offered by any node":           {sameSet, 1, true, math.MaxUint64, false},
+		"held by the absent validator":  {sameSet, 3, false, math.MaxUint64, false},
+		"in a newer backup":             {sameSet, 1, false, math.MaxUint64, true},
+		"of validators that still run":  {otherSet, 1, true, math.MaxUint64, true},
+		"after a block since a restore": {sameSet, 1, true, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			addresses, ends := reserveAddresses(t, 4), []*protocol.EpochEnd{test.next.Network.PreviousEnd}
+			restored := newService(t, first.Network, nil, first.Keys[0], 0, addresses, func(config *Config) {
+				config.Restore = &Restore{Time: test.restoreTime, AbsentPeers: []quorum.ValidatorIndex{3}}
+			})
+			var err error
+			if test.isPushed {
+				_, err = restored.servePublic(protocol.MustEncodeRLP(&publicRequest{Ends: ends}))
+			} else {
+				startService(t, newService(t, first.Network, ends, test.next.Keys[test.source], test.source, addresses))
+				waitUntil(t, func() bool {
+					err = restored.exchangeEnds(t.Context(), addresses[test.source])
+					return err == nil || errors.Is(err, errDiscardedEnd)
+				})
+			}
+			require.Equal(t, test.isAdopted, err == nil, err)
+			require.Equal(t, test.isAdopted, getLatestEpoch(restored) == 1)
 		})
 	}
 }

@@ -86,7 +86,7 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 	if len(request.Ends) > 0 && !s.mayLackEnd() && !s.offeredEnds.Allow() {
 		return nil, errkind.Unavailablef("more than %d requests a second offer ends", offeredEndsPerSecond)
 	}
-	if err := s.appendEnds(request.Ends...); err != nil {
+	if err := s.appendEndsFrom(true, request.Ends); err != nil {
 		return nil, err
 	}
 	reply := publicReply{Status: s.getStatus(), Ends: s.listEnds(request.Epoch)}
@@ -194,7 +194,7 @@ func (s *Service) exchangeEnds(ctx context.Context, address string) error {
 		_, err = s.requestPublic(ctx, address, publicRequest{Ends: s.listEnds(reply.Status.Epoch)})
 		return err
 	}
-	if err = s.appendEnds(reply.Ends...); err == nil && len(reply.Ends) > 0 && s.findEnd() != nil {
+	if err = s.appendEndsFrom(!s.isParticipantAddress(address), reply.Ends); err == nil && len(reply.Ends) > 0 && s.findEnd() != nil {
 		s.lastSource.Store(&address)
 	}
 	return err

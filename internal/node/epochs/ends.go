@@ -53,23 +53,29 @@ func (s *Service) serveEnd(quorum.ValidatorIndex, []byte) ([]byte, error) {
 	return protocol.MustEncodeRLP(&endReply{s.claimsOpenEpoch(), s.findEnd()}), nil
 }
 
-// appendEnds verifies and stores consecutive ends. One that is valid but cannot be written also ends Run.
-func (s *Service) appendEnds(ends ...*protocol.EpochEnd) error {
+// appendEnds verifies and stores consecutive ends from a validator that takes part in any restore. One that is valid but cannot be written also ends Run.
+func (s *Service) appendEnds(ends ...*protocol.EpochEnd) error { return s.appendEndsFrom(false, ends) }
+
+// appendEndsFrom is appendEnds for any source. An outsider may have kept its disk through a restore.
+func (s *Service) appendEndsFrom(isOutsider bool, ends []*protocol.EpochEnd) error {
 	for index, end := range ends {
 		if s.conflict.Load().containsEnds(ends[index:]) {
 			return errConflictingEnd
 		}
-		if err := s.config.Network.Epochs.Append(end, func(next *protocol.Network) error { return s.storeEnd(next, ends[index+1:]) }); err != nil {
+		if err := s.config.Network.Epochs.Append(end, func(next *protocol.Network) error { return s.storeEnd(next, ends[index+1:], isOutsider && index == 0) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) storeEnd(next *protocol.Network, laterEnds []*protocol.EpochEnd) error {
+func (s *Service) storeEnd(next *protocol.Network, laterEnds []*protocol.EpochEnd, isFromOutsider bool) error {
 	if err := CheckLog(next, s.config.Finalized.Load()); err != nil {
-		s.conflict.Store(newConflict(next, laterEnds, err))
+		s.conflict.Store(&conflict{listOfferedEpochs(next, laterEnds), err})
 		return errConflictingEnd
+	}
+	if isFromOutsider && s.isDiscardedByRestore(next, laterEnds) {
+		return errDiscardedEnd
 	}
 	err := s.config.Store.WriteEnd(next)
 	if err != nil {

@@ -49,8 +49,8 @@ type Config struct {
 	GetProgress func() (height protocol.Height, isCurrent bool)
 	// IsQuorumAhead reports whether q other validators have executed a block that this node lacks.
 	IsQuorumAhead func() bool
-	// IsRestored is set if an operator has permitted this validator to vote from a backup in this epoch.
-	IsRestored bool
+	// Restore is nil unless this validator has had that permission in this epoch.
+	Restore *Restore
 	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
 	RetainedBlocks uint64
 	// ReportHistory returns the ranges of history that the node holds and lacks.

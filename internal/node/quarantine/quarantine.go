@@ -40,6 +40,8 @@ const (
 type Record struct {
 	Epoch quorum.Epoch
 	Peers []quorum.ValidatorIndex
+	// Time is that of the command.
+	Time protocol.Timestamp `rlp:"optional"`
 }
 
 // LocateFile returns the file of the Record in dataDirectory.
@@ -67,10 +69,11 @@ type Config struct {
 
 // Service ends the quarantines of one epoch, and tells other validators this node's last payload.
 type Service struct {
-	config    Config
-	service   *p2p.Service
-	peers     []quorum.ValidatorIndex
-	hasRecord bool
+	config  Config
+	service *p2p.Service
+	peers   []quorum.ValidatorIndex
+	// record is the stored one at the start, or nil if that is missing or of another epoch.
+	record *Record
 }
 
 // Open quarantines the recorded validators in config.Mesh, which must not run yet.
@@ -88,9 +91,11 @@ func Open(config Config) (*Service, error) {
 		// The text alone is kept, because a repair of the derived data would not help.
 		return nil, fmt.Errorf("%s; repeat `pinchain recover resume-from-backup --absent`, or delete the file if every validator has returned", err.Error())
 	}
-	s.hasRecord = err == nil && record.Epoch == config.Network.Epoch()
+	if err == nil && record.Epoch == config.Network.Epoch() {
+		s.record = &record
+	}
 	for _, peer := range record.Peers {
-		if s.hasRecord && peer != config.Self && int(peer) < len(config.Names) {
+		if s.record != nil && peer != config.Self && int(peer) < len(config.Names) {
 			s.peers = append(s.peers, peer)
 			config.Mesh.QuarantinePeer(peer)
 		}
@@ -98,8 +103,8 @@ func Open(config Config) (*Service, error) {
 	return s, nil
 }
 
-// HasRecord reports whether `pinchain recover` has written a Record for the epoch, which may name no validator.
-func (s *Service) HasRecord() bool { return s.hasRecord }
+// GetRecord returns the Record of the epoch as Open found it, which may name no validator, or nil.
+func (s *Service) GetRecord() *Record { return s.record }
 
 // Run returns once no validator is in quarantine, or when ctx ends.
 func (s *Service) Run(ctx context.Context) error {
@@ -148,7 +153,7 @@ func (s *Service) releasePeer(peer quorum.ValidatorIndex) error {
 	s.peers = slices.DeleteFunc(s.peers, func(other quorum.ValidatorIndex) bool { return other == peer })
 	s.config.Mesh.ReleasePeer(peer)
 	s.config.Logger.Info("an absent validator has returned", "validator", s.config.Names[peer])
-	return s.config.File.Write(Record{Epoch: s.config.Network.Epoch(), Peers: s.peers})
+	return s.config.File.Write(Record{Epoch: s.config.Network.Epoch(), Peers: s.peers, Time: s.record.Time})
 }
 
 func (s *Service) reportPeer(peer quorum.ValidatorIndex, last lastPayload) {

@@ -10,6 +10,9 @@
 An honest validator never returns from a later epoch, so that epoch has then lost more than f validators and has no quorum. Otherwise the node exits as before.
 A restored validator postpones the decision until a quorum is connected, because it can neither finalize nor answer before.
 
+**Second find.** Another model tester left a follower running through the restore. Its offer arrived before the first new block, contradicted nothing, and moved the validators into the discarded epoch, where they halted. I had taken that window for a rare one.
+Until that block, a restored validator now takes such an end only from a validator that `--absent` did not name, which is how a newer backup arrives. The exception is again an epoch that has a quorum without those validators.
+
 | Rejected | Why |
 |---|---|
 | Ignore every such end after `resume-from-backup` | A founder that was restored by mistake would run a second history beside the true one, although it has seen the proof. |
@@ -20,9 +23,9 @@ A restored validator postpones the decision until a quorum is connected, because
 So a handshake now covers the epoch's parent payload. That was found by reading, and has `TestHandshakeRefusesAnotherEpochWithTheSameNumber`.
 
 **Remaining.** The validators still exit if the discarded change replaced so many of them that its epoch can run without the restored ones. So does a follower with fewer than q upstreams that asks the returning node for ends.
-A node that has no block after the restore adopts the end, like a newer backup.
 
 **Cost.** Nodes of 0.2.0 cannot link with these. No work without such an end. A repeated offer costs no signature check.
 
-**Tests.** `TestDiscardedChangeStopsNoRestoredValidator` runs real processes, which exited without the fix. `TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun` has both outcomes.
+**Tests.** `TestDiscardedChangeStopsNoRestoredValidator` runs real processes, which exited without the fix. `TestRestoredValidatorIgnoresAConflictingEndOnlyIfItsLastEpochCannotRun` has both outcomes, and `TestEndBeforeTheFirstBlockAfterARestoreNeedsARestoredSource` the second find.
 The tester's script passes in its three variants, one run each.
+The second tester's script passes in both variants, and so does that for backups of two epochs.
