@@ -29,7 +29,7 @@ const (
 	toleratedSlowdown = 2
 	// A throughput of sufficientLoadPercent of the rates is tolerated. So is one down to protocol.MinLoadPercent whose
 	// execution takes 1/busyDivisor of this validator's time: another leader would not be much faster.
-	sufficientLoadPercent, busyDivisor = 66, 3
+	sufficientLoadPercent, busyDivisor = 66, 2
 )
 
 // Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.

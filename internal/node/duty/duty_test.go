@@ -101,8 +101,8 @@ func TestThroughputExcusesALateAcknowledgement(t *testing.T) {
 		isOverdue                bool
 	}{
 		"high load on an idle voter":   {70, 10, false},
-		"lowest load on a busy voter":  {protocol.MinLoadPercent, 40, false},
-		"lowest load on an idle voter": {protocol.MinLoadPercent, 20, true},
+		"lowest load on a busy voter":  {protocol.MinLoadPercent, 50, false},
+		"lowest load on an idle voter": {protocol.MinLoadPercent, 35, true},
 		"lower load on a busy voter":   {protocol.MinLoadPercent * 3 / 4, 90, true},
 	} {
 		t.Run(name, func(t *testing.T) {
