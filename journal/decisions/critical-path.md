@@ -60,8 +60,8 @@ The first version cost too much beside faults. So a validator gets a certificate
 
 | Fault | Before | First version | Final |
 |---|---|---|---|
-| They send nothing to a third of their peers (`TestMeasureLatency`) | 630 | 808 | 664 |
-| They only complain (the same test) | 460 | 549 | 510 |
+| They send nothing to a third of their peers (`TestMeasureLatency`) | 630 | 808 | 681 |
+| They only complain (the same test) | 460 | 549 | 502 |
 | They hang: the first 4 s, with the leader in a; in b | 520; 470 | 626; 633 | 618; 513 |
 | They hang: later | 498; 455 | 470; 431 | 469; 432 |
 
