@@ -79,7 +79,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		return simplex.OpenFollower(config)
 	}
 	config.HasCompleteLog, config.Recovery, config.Continuity = parts.Changes.HasCompleteLog(), parts.Readiness, parts.Config.LocateContinuity(parts.Keys)
-	config.PayloadCatalog, config.ValidatorNames = parts.PayloadCatalog, parts.ValidatorNames
+	config.PayloadCatalog, config.ValidatorNames, config.IsCongested = parts.PayloadCatalog, parts.ValidatorNames, parts.Pool.IsCongested
 	config.ObserveFinalized = func(encoding []byte) {
 		if payload := parts.Chain.FindSpeculatedPayload(encoding); payload != nil {
 			if block := parts.Chain.FindSpeculatedBlock(payload.Hash); block != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
 	"github.com/pinchain/pinchain/internal/node/consensus/simplex"
+	"github.com/pinchain/pinchain/internal/node/transactionpath"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -153,7 +154,8 @@ func (p *process) pollDuty() {
 	if isUnfit {
 		p.observeUnfitness()
 	}
-	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty(), IsUnfitToLead: isUnfit})
+	pool, hasPool := p.path.(*transactionpath.LeaderPool)
+	p.stepMachine(simplex.DutyPolled{Duty: p.findOldestDuty(), IsUnfitToLead: isUnfit, IsCongested: hasPool && pool.IsCongested()})
 	p.runAfter(simplex.DutyPollInterval, (*process).pollDuty)
 }
 

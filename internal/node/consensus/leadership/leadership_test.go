@@ -159,3 +159,14 @@ func TestTermEndsAfterItsDuration(t *testing.T) {
 	m.RecordFinalization(m.TermDuration+time.Second, 10)
 	require.Equal(t, consensus.CausePlanned, m.GetCause())
 }
+
+func TestCongestionExcusesOneStallButNoSlowerRate(t *testing.T) {
+	for gapCount, isTolerated := range map[int]bool{1: true, 2: false} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		m.RecordLoad(0, true)
+		for index := range gapCount + 1 {
+			m.RecordFinalization(time.Duration(index)*800*time.Millisecond, 1)
+		}
+		require.Equal(t, isTolerated, m.GetCause() == "", "%d gaps", gapCount)
+	}
+}

@@ -27,6 +27,11 @@ const (
 	inclusionSyncCount = finalizationSyncCount + 6 + 4
 	syncSampleCount    = 7
 
+	// congestionMargin allows for a stall of a leader whose cores are all busy. It applies until congestionDuration after
+	// the last full block, because a leader near its capacity fills only some of its blocks.
+	congestionMargin   = 400 * time.Millisecond
+	congestionDuration = 5 * time.Second
+
 	maxDoublings = 5
 	// maxLiveDoublings applies to terms that finalize blocks. Their timeout sufficed for a block, so they must not
 	// raise it to where one faulty leader exceeds the promised block gap of 10 s.
@@ -111,6 +116,10 @@ type Monitor struct {
 	// syncTimes has the latest arguments of RecordSync, and syncDelay is the excess of their median over assumedSyncTime.
 	syncTimes [syncSampleCount]time.Duration
 	syncDelay time.Duration
+
+	// isCongested is set until congestedUntil.
+	isCongested    bool
+	congestedUntil time.Duration
 }
 
 // NewMonitor returns a monitor for a term whose start it has not seen.
@@ -132,6 +141,25 @@ func (m *Monitor) computeTimeout(doublingCount int) time.Duration {
 	return m.GetBaseTimeout()<<doublingCount + finalizationSyncCount*m.syncDelay
 }
 
+// RecordLoad takes whether a recent block was full. It is due periodically.
+func (m *Monitor) RecordLoad(now time.Duration, hasFullBlock bool) {
+	if hasFullBlock {
+		m.congestedUntil = now + congestionDuration
+	}
+	m.isCongested = now < m.congestedUntil
+}
+
+// IsCongested reports whether blocks have recently been full.
+func (m *Monitor) IsCongested() bool { return m.isCongested }
+
+// getStallMargin extends each single wait for the leader, but not the tolerated mean interval.
+func (m *Monitor) getStallMargin() time.Duration {
+	if m.isCongested {
+		return congestionMargin
+	}
+	return 0
+}
+
 // RecordSync takes the duration of a write to this validator's log, and lengthens the deadlines if its disk is slow.
 // Slow disks delay a leader only if every quorum has one, and then every quorum of complaints has one too.
 func (m *Monitor) RecordSync(duration time.Duration) {
@@ -144,14 +172,16 @@ func (m *Monitor) RecordSync(duration time.Duration) {
 
 // GetProgressTime returns the time from which the timeout runs, if the largest pending payload has payloadBytes.
 func (m *Monitor) GetProgressTime(payloadBytes uint32) time.Duration {
-	return m.term.progressAt + ComputeUploadTime(payloadBytes)
+	return m.term.progressAt + ComputeUploadTime(payloadBytes) + m.getStallMargin()
 }
 
 // GetStageTimeout returns the limit for the time between two proposals, and for the wait for a collector.
 func (m *Monitor) GetStageTimeout() time.Duration { return (m.BlockInterval + m.GetTimeout()) / 2 }
 
 // GetProposalDeadline applies while all known proposals are notarized.
-func (m *Monitor) GetProposalDeadline() time.Duration { return m.term.proposedAt + m.GetStageTimeout() }
+func (m *Monitor) GetProposalDeadline() time.Duration {
+	return m.term.proposedAt + m.GetStageTimeout() + m.getStallMargin()
+}
 
 // RecordProposal takes the first evidence of a proposal of the current term.
 func (m *Monitor) RecordProposal(now time.Duration) {
@@ -230,7 +260,7 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 		excess, tolerated := now-m.term.progressAt-time.Duration(blockCount)*m.BlockInterval, time.Duration(blockCount)*(m.GetStageTimeout()-m.BlockInterval)/4
 		m.recordWait(now, excess, tolerated)
 		// Slow disks finalize blocks in bursts.
-		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout()+finalizationSyncCount*m.syncDelay {
+		if m.term.delay = max(m.term.delay+excess-tolerated, 0); m.term.delay > m.GetStageTimeout()+finalizationSyncCount*m.syncDelay+m.getStallMargin() {
 			m.RecordCause(consensus.CauseTimeout)
 		}
 	} else {

@@ -50,7 +50,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		certificates, votes = append(certificates, h.signCertificate(ballot)), append(votes, h.signVote(h.peers[0], ballot))
 	}
 	for _, message := range []Message{
-		&Update{1, true, 1, certificates, votes}, &RecoveryRequest{1}, &RecoveryReply{1, true, true, certificates, votes},
+		&Update{1, true, 1, certificates, votes, true}, &RecoveryRequest{1}, &RecoveryReply{1, true, true, certificates, votes},
 		&BlockRequest{ref}, block, &SegmentRequest{1, 1}, h.buildSegment(2), &Proposal{h.signHeader(block.Header), block.Payload},
 		&ProposalShard{h.signHeader(h.newHeader(firstView, genesisRef, commitment)), shards[0]},
 	} {

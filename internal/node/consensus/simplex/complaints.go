@@ -86,13 +86,20 @@ func (m *Machine) scheduleRemoteHandover(parent BlockRef) {
 	}
 }
 
+// isRemoteHandoverDue is false during congestion, because every entry node would send its backlog to the successor.
 func (m *Machine) isRemoteHandoverDue() bool {
-	return m.leaders.remoteHandoverTerm == m.getTerm() && m.now >= m.leaders.remoteHandoverAt && m.getTopology().IsRemote
+	l := &m.leaders
+	return l.remoteHandoverTerm == m.getTerm() && m.now >= l.remoteHandoverAt && !l.monitor.IsCongested() && m.getTopology().IsRemote
 }
 
 // handleDuty lets an unfit leader finalize one block first, so that blocks continue if all validators are unfit.
 func (m *Machine) handleDuty(polled DutyPolled) {
 	monitor, term := m.leaders.monitor, m.getTerm()
+	monitor.RecordLoad(m.now, polled.IsCongested)
+	if self := &m.peers[m.self]; self.isUnfitToLead != polled.IsUnfitToLead {
+		self.isUnfitToLead, m.log.isAnnouncementDue = polled.IsUnfitToLead, true
+		m.scheduleRules()
+	}
 	isHandoverDue := !m.succession.hasHistory && m.isRemoteHandoverDue() && m.finalized.View >= GetFirstView(term)+SeedRenewalPosition
 	if (polled.IsUnfitToLead || isHandoverDue) && m.finalized.View.Term() == term && m.isExpectedLeader(Header{View: m.finalized.View, Leader: m.self}) {
 		m.resignTerm()
@@ -159,7 +166,7 @@ func (m *Machine) getProgressTimeout() time.Duration {
 }
 
 // checkLeader complains about the current leader if there is a cause, and then about each
-// unreachable successor.
+// successor that is unreachable or unfit.
 func (m *Machine) checkLeader() {
 	if m.isTermEnded() {
 		return
@@ -183,7 +190,7 @@ func (m *Machine) checkLeader() {
 	}
 	// Validators that differ on the length of the run still agree on a power of two.
 	for distance := leadership.Term(1); ; distance++ {
-		isLast := int(distance) > m.set.MaxFaulty() || !m.isLeaderUnreachable(term+distance)
+		isLast := int(distance) > m.set.MaxFaulty() || !m.shouldSkipTerm(term+distance)
 		if isLast || distance&(distance-1) == 0 {
 			m.castVote(NewComplainBallot(term + distance))
 		}
@@ -191,6 +198,12 @@ func (m *Machine) checkLeader() {
 			return
 		}
 	}
+}
+
+// shouldSkipTerm takes a later term. An unfit leader would resign at once, but only after the entry nodes have sent it their backlog.
+func (m *Machine) shouldSkipTerm(term leadership.Term) bool {
+	leader, isKnown := m.findLeader(term)
+	return (isKnown && m.peers[leader].isUnfitToLead) || m.isLeaderUnreachable(term)
 }
 
 // isUnableToLead reports whether this validator leads, but has restarted since its first proposal or may not vote yet.

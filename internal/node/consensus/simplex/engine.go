@@ -49,6 +49,8 @@ type Config struct {
 	FindOldestDuty func() consensus.Duty
 	// IsUnfitToLead makes this validator resign from its terms.
 	IsUnfitToLead func() bool
+	// IsCongested is that of DutyPolled.
+	IsCongested func() bool
 	// ObserveLeaderChange is called after the term or the result of NextLeaders has changed. It must not block.
 	ObserveLeaderChange func()
 	// ObserveFinalized receives the first payload of each delivery, before the disk syncs. It must not block.

@@ -139,7 +139,7 @@ func (c *testCluster) openEngine(index int) *Engine {
 		RetainedBlocks: testRetainedBlocks, Settings: leadership.Settings{BlockInterval: 10 * time.Millisecond, TermDuration: 100 * time.Millisecond},
 		GetTopology:    func() collectors.Topology { return collectors.NewTopology(len(c.validators)) },
 		FindOldestDuty: func() consensus.Duty { return consensus.Duty{} }, IsUnfitToLead: func() bool { return false }, ObserveLeaderChange: func() {},
-		ObserveFinalized: func([]byte) {},
+		ObserveFinalized: func([]byte) {}, IsCongested: func() bool { return false },
 	})
 	require.NoError(c.t, err)
 	return engine

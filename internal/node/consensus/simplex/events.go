@@ -30,6 +30,8 @@ type DutyPolled struct {
 	Duty consensus.Duty
 	// IsUnfitToLead is set while the application could not fulfill the duties of a leader.
 	IsUnfitToLead bool
+	// IsCongested is set while a recent block is full.
+	IsCongested bool
 }
 
 // LogSynced completes a WriteLog.

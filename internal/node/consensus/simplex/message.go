@@ -39,6 +39,8 @@ type Update struct {
 	ResignedTerm leadership.Term
 	Certificates []*Certificate
 	Votes        []*Vote
+	// IsUnfitToLead asks the peers to skip the sender as a successor.
+	IsUnfitToLead bool `rlp:"optional"`
 }
 
 // RecoveryRequest asks for a RecoveryReply after a start.

@@ -23,6 +23,8 @@ type peerState struct {
 	// heardAt is the time of the peer's last message.
 	heardAt        time.Duration
 	isDisconnected bool
+	// isUnfitToLead is that of the peer's last Update or, for this validator, of the last DutyPolled.
+	isUnfitToLead bool
 	// hasConnected is set by the first Connected event.
 	hasConnected bool
 	// lastVotes holds the peer's latest vote of each kind, unverified.

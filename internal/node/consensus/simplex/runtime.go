@@ -100,7 +100,8 @@ func (r *runtime) checkSoleValidatorVotes(records []Record, finalizedHeight prot
 func (r *runtime) pollEnvironment(ctx context.Context) error {
 	isDisconnected := make([]bool, r.config.Network.ValidatorSet.Size())
 	for concurrency.Sleep(ctx, DutyPollInterval) {
-		events, connected := []Event{DutyPolled{r.config.FindOldestDuty(), r.config.IsUnfitToLead()}}, r.config.Mesh.ListConnectedPeers()
+		polled := DutyPolled{r.config.FindOldestDuty(), r.config.IsUnfitToLead(), r.config.IsCongested()}
+		events, connected := []Event{polled}, r.config.Mesh.ListConnectedPeers()
 		for peer := range quorum.ValidatorIndex(len(isDisconnected)) {
 			_, isConnected := slices.BinarySearch(connected, peer)
 			if isConnected && isDisconnected[peer] {

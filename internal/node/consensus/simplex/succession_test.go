@@ -202,16 +202,22 @@ func TestRemoteLeaderHandsOverAtOnceOnlyIfItsPredecessorDidNotFail(t *testing.T)
 	}
 }
 
-// countBlocksUntilRemoteHandover lets a remote leader follow a term that ended for cause. It returns at most 1,000.
-func countBlocksUntilRemoteHandover(t *testing.T, cause consensus.Cause) (blockCount int) {
+// countBlocksUntilRemoteHandover lets a remote leader follow a term that ended for cause.
+func countBlocksUntilRemoteHandover(t *testing.T, cause consensus.Cause) int {
 	h := newHarnessWithHistory(t)
 	h.topology.IsRemote = true
 	h.finalizeUpToSeed(func(*Header) {})
 	h.machine.leaders.monitor.RecordCause(cause)
 	h.startTerm(2 + leadership.Term(slices.Index(h.machine.succession.order.ListLeaders(2), h.self)))
+	return h.countBlocksUntilHandover(func(int) {})
+}
+
+// countBlocksUntilHandover finalizes up to 1,000 of the machine's proposals, and calls beforeBlock with the index of each.
+func (h *harness) countBlocksUntilHandover(beforeBlock func(int)) (blockCount int) {
 	for ; blockCount < 1000; blockCount++ {
+		beforeBlock(blockCount)
 		header := listSent[*Proposal](h)[blockCount].Header
-		if header.History.IsHandover {
+		if header.History.IsHandover && header.Seed.Term == header.View.Term() {
 			break
 		}
 		h.receiveCertificate(Ballot{Finalize, header.ComputeRef()})

@@ -17,6 +17,7 @@ func appendTermVote(votes []*Vote, vote *Vote) []*Vote {
 
 func (m *Machine) handleUpdate(from quorum.ValidatorIndex, update *Update) {
 	m.syncer.SetPeerHeight(int(from), update.DeliveredHeight)
+	m.peers[from].isUnfitToLead = update.IsUnfitToLead
 	m.receiveCertificates(from, update.Certificates)
 	for _, vote := range update.Votes {
 		if m.isBanned(from) {
@@ -116,7 +117,10 @@ func (m *Machine) verifyVote(signer quorum.ValidatorIndex, vote *Vote) bool {
 }
 
 func (m *Machine) buildUpdate(certificates []*Certificate, votes []*Vote) *Update {
-	return &Update{DeliveredHeight: m.delivery.deliveredHeight, ResignedTerm: m.leaders.resignedTerm, Certificates: certificates, Votes: votes}
+	return &Update{
+		DeliveredHeight: m.delivery.deliveredHeight, ResignedTerm: m.leaders.resignedTerm, Certificates: certificates, Votes: votes,
+		IsUnfitToLead: m.peers[m.self].isUnfitToLead,
+	}
 }
 
 // sendVotes sends durable votes: those for a block to its collectors, and the others to everyone.
