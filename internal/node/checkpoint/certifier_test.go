@@ -78,7 +78,17 @@ func TestVotesForASkippedBlockCertifyNothing(t *testing.T) {
 }
 
 func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
-	const validatorCount = 50
+	t.Run("40 validators", func(t *testing.T) { // Each link of 8 collectors carries a vote and two certificates.
+		checkCertificationByCollectors(t, 40, 3*8*(40-1))
+	})
+	t.Run("50 validators", func(t *testing.T) { // A collector gets each certificate three times, and the others from all 8.
+		const voteCount, certificateCount = 8 * (50 - 1), 8*(50-8) + 3*8
+		checkCertificationByCollectors(t, 50, voteCount+2*certificateCount)
+	})
+}
+
+// checkCertificationByCollectors requires expectedMessageCount in the run in which no collector is silent.
+func checkCertificationByCollectors(t *testing.T, validatorCount, expectedMessageCount int) {
 	set, signers := quorumtest.NewSet(validatorCount)
 	topology := collectors.NewTopology(validatorCount)
 	for expectedDelay, silent := range map[time.Duration][]quorum.ValidatorIndex{0: nil, collectorTimeout: topology.ListCollectors(1)} {
@@ -117,8 +127,7 @@ func TestCollectorsCertifyWithFewMessagesAndSilentOnesOnlyDelay(t *testing.T) {
 		}
 		require.Equal(t, expectedDelay, now)
 		if silent == nil {
-			const voteCount, certificateCount = 8 * (validatorCount - 1), 8*(validatorCount-8) + 3*8
-			require.Equal(t, voteCount+2*certificateCount, len(deliveries), "a collector gets each certificate three times, and the others from all 8") //nolint:testifylint // Len prints every element.
+			require.Equal(t, expectedMessageCount, len(deliveries)) //nolint:testifylint // Len prints every element.
 		}
 	}
 }

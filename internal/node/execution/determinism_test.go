@@ -14,11 +14,12 @@ import (
 	"github.com/pinchain/pinchain/internal/testtools/propertytest"
 )
 
-// drawWindowLimits returns a change to the current rules version whose limits include the extremes of their valid ranges.
+// drawWindowLimits returns a change to rules version 4 or later whose limits include the extremes of their valid ranges.
 func (g *workloadGenerator) drawWindowLimits(change *protocol.NetworkChange) {
 	interval := drawElement[uint64](g.Rand, 1, 10, 100, 10_000)
 	maxRate := 1 << 29 / interval
-	change.RulesVersion, change.Limits = protocol.CurrentRulesVersion, protocol.BlockLimits{
+	change.RulesVersion = max(change.RulesVersion, drawElement[uint32](g.Rand, protocol.MinWindowRulesVersion, protocol.CurrentRulesVersion))
+	change.Limits = protocol.BlockLimits{
 		Gas: drawElement[uint64](g.Rand, 1<<24, 1<<40), TransactionCount: 64, TransactionBytes: 128 << 10,
 		BlockIntervalMilliseconds: interval, WindowMilliseconds: drawElement(g.Rand, 0, 3*interval, 600_000),
 		TotalWorkRate: drawElement(g.Rand, 0, 0, 1000, maxRate), SerialWorkRate: drawElement(g.Rand, 0, 0, 1000, maxRate), ByteRate: drawElement(g.Rand, 0, 0, 100, maxRate),

@@ -17,10 +17,10 @@ import (
 )
 
 // newSlowHarness returns a chain in whose block interval the work of about 8 transfers accrues.
-func newSlowHarness(t *testing.T) *executiontest.Harness {
-	return executiontest.NewHarness(t, func(genesis *protocol.Genesis) {
+func newSlowHarness(t *testing.T, edits ...func(*protocol.Genesis)) *executiontest.Harness {
+	return executiontest.NewHarness(t, append(edits, func(genesis *protocol.Genesis) {
 		genesis.Limits.BlockIntervalMilliseconds, genesis.Limits.ByteRate = 25, 100
-	})
+	})...)
 }
 
 // signTransfers continues the nonces that the head has for the account at senderIndex.
@@ -40,6 +40,16 @@ func newListPayload(h *executiontest.Harness, acknowledgedHeight protocol.Height
 	payload.AcknowledgedHeight = acknowledgedHeight
 	payload.SetLists(lists)
 	return payload.Seal()
+}
+
+func TestHeaderRecordsThatASaturatedBlockIsFullInVersion4(t *testing.T) {
+	for _, isSaturated := range []bool{false, true} {
+		h := newSlowHarness(t, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 4 })
+		h.ExecutePayload(h.NewPayload(h.GetHeadPayload(), nil).Seal())
+		child := h.GetHeadPayload().NewChild(h.GetHeadPayload().Timestamp + 25)
+		child.Transactions, child.IsSaturated = signTransfers(t, h, 0, 6, 7), isSaturated
+		require.Equal(t, isSaturated, h.ExecutePayload(child.Seal()).GetUsage().IsFull)
+	}
 }
 
 func TestHeaderRecordsThatSustainedSaturationFillsABlockAlsoAfterARestart(t *testing.T) {

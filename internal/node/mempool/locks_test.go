@@ -40,7 +40,7 @@ func TestRequestsQueueAtGatesThatConsensusDoesNotPass(t *testing.T) {
 	require.NoError(t, p.Tick())
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, locker := range []sync.Locker{p.clientLocks.head, p.clientLocks.table, p.peerLocks.table, p.validationLocks.head, p.validationLocks.table} {
+	for _, locker := range []sync.Locker{p.clientLocks.head, p.clientLocks.table, p.peerLocks.head, p.peerLocks.table, p.validationLocks.head, p.validationLocks.table} {
 		locker.(*gatedMutex).gate.Lock()
 		defer locker.(*gatedMutex).gate.Unlock()
 	}
