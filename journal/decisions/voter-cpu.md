@@ -79,6 +79,7 @@ Now the kernel must reproduce a given finite point from terms that depend on eve
 | One bucket probe for a position, and then the adjacent records, each with a flag that it is live | 10.7 against 10.5 µs. Ten overlapped misses cost as much as one. This failed [before](../measurements/cpu-roofline.md#not-worth-doing) too. |
 | Starting a single lookup's reads of the cache, the filters and the directories together | 8.3 against 8.6 µs |
 | Prefetching the next eight senders in the applying goroutine | 0.3 µs. Dropped. |
+| Reading the word cache without its locks, as an upper bound for a lock-free design | No gain above the noise: 8.7 against 9.0 µs in the reads of slots |
 | Huge pages for Pebble's memtables (`glibc.malloc.hugetlb=1`) | 4.6 against 4.8 µs |
 | A guess that tables which were copied, and so lack huge pages, explain the slower lookups on the VMs | 97.7 against 98.7 ms with 4 million outputs. Not tried with 40 million. |
 | Profile-guided optimization in `make build` | 0.5% with the release's profile, and 1.6% with the benchmark's own. It would recompile every dependency. |
