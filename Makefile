@@ -16,7 +16,7 @@ demo: build
 	bin/pinchain demo
 
 # validator.pgo is a CPU profile of a validator under scenarios/mission.toml. A WINDOW.pprof of pinbench can replace it.
-# It saves about 3% of CPU time and recompiles every dependency, so only releases use it. See journal/measurements/execution-cpu.md.
+# It saves 1 to 3% of CPU time and recompiles every dependency, so only releases use it. See journal/decisions/voter-cpu.md.
 dist:
 	rm -rf dist/$(DIST_NAME)
 	go build -pgo=cmd/pinchain/validator.pgo -trimpath -ldflags=-w -o dist/$(DIST_NAME)/bin/ ./cmd/...

@@ -33,7 +33,8 @@ So whatever leaves the L2 cache costs a full miss, and only the number of *conse
 | Garbage collection | 2 | 0 | |
 | Mesh, dispersal, payload, RPC, mempool | 14 | | |
 
-Discarded optimistic runs and their repetitions are 2% of the audits. Compactions took 1.3 µs in a run of 1,500 blocks.
+Discarded optimistic runs and their repetitions are 2% of the audits. No compaction fell in those profiles. In the benchmark they take 3.4 µs over 2,400 blocks, in which 30% of the transactions revert.
+On the VMs one took 2.3 to 3.1 s of a 10 s profile, about once in 750,000 transactions, and at the same time on different validators.
 
 ## Each change
 
@@ -82,9 +83,15 @@ Now the kernel must reproduce a given finite point from terms that depend on eve
 | Reading the word cache without its locks, as an upper bound for a lock-free design | No gain above the noise: 8.7 against 9.0 µs in the reads of slots |
 | Huge pages for Pebble's memtables (`glibc.malloc.hugetlb=1`) | 4.6 against 4.8 µs |
 | A guess that tables which were copied, and so lack huge pages, explain the slower lookups on the VMs | 97.7 against 98.7 ms with 4 million outputs. Not tried with 40 million. |
-| Profile-guided optimization in `make build` | 0.5% with the release's profile, and 1.6% with the benchmark's own. It would recompile every dependency. |
+| Profile-guided optimization in `make build` | 0.5% with the earlier release profile, and 1.6% with the benchmark's own. A new profile from the VMs gave 3.0 and 0.8%, and `make dist` now uses it. `make build` does not, because it would recompile every dependency. |
+| Memtables of 64 MiB, not 32 | Compactions fell from 3.4 to 2.6 µs, and insertions rose from 5.9 to 7.5 |
 | `GOAMD64=v3` | 0.6% |
 | A higher `GOGC` | Not built. Marking is 1% of a voter's profile and 3% of a leader's, and the heap would grow by over 1 GiB. |
 | Looking ahead from a position's slots into the index, and from one single query to the next key in the call data | Not built. An estimated 3 µs each, but only for the loops of Dolmen Lend's audit and of the benchmark's probe. |
 | Running several audits in lockstep on one core, so that their misses overlap | Not built. An estimated 8 µs, for coroutines in the scheduler and a longer wait for each audit. |
 | One write to Pebble for several blocks | Not built. An estimated 4 µs, but the recent states would need their layers in memory. |
+
+## Still unexplained
+
+On the VMs, the first read of a table's record took 13 to 20 µs of a transaction in the first minute after a start, and 2 to 4 after two minutes. Page faults fit the place, but should end within seconds.
+Mapping the tables at the start was not built: here it would save 0.1 s for each GiB, once.
