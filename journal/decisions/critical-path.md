@@ -32,6 +32,7 @@ So execution yields between transactions, but only until a finalized block waits
 Four validators with the mission's links shared those 3 cores at 1,100 tx/s. In three alternating runs their p50 / p99 was 225 / 480, 203 / 397 and 251 / 641 ms without the change, and 192 / 408, 225 / 797 and 198 / 473 with it. The host's other work makes that inconclusive.
 
 The first run on 150 VMs with this change does not show a gain in the votes: they took 106 and 110 ms at 3,000 tx/s, against 101 in the release's run. But the hosts took 15% of the median VM's CPU time instead of 11%, and no run without it used the same machines.
+Within that run, the load added 25 ms to the votes of region a and 5 ms to its checkpoint, compared with empty blocks. On the 52 VMs without the yield and the early checkpoint vote, it had added 31 and 16 ms.
 
 A yield also gives the core to a process with a lower priority. With 50 validators on 3 saturated cores beside such processes, two runs completed 23 and 28 of 45 tx/s, against 47 and 41 without the yield. So a validator should not share its cores with batch jobs.
 On a machine whose cores are all busy, a speculation now advances little before the finalization. Its measured execution time grows too, which extends that validator's deadline for acknowledgements.
