@@ -78,6 +78,17 @@ Those cases fail in about half of the seeds with or without it.
 
 TLS wrote each record of 16 KiB by itself, so a shard at 9,000 tx/s took three system calls and three packets. In three alternating runs of `BenchmarkBroadcast` on loopback, sending and receiving 36 KiB took 149, 127 and 129 µs of CPU time before, and 139, 114 and 91 after. Smaller messages are unchanged.
 
+## Together, on 52 VMs
+
+One run each. The later code also has cheaper execution and signatures, its leader was in region b instead of a, and its hosts took 1% of the CPU time instead of 7%. So the table does not separate the changes above from those.
+
+| Code | 3,000 tx/s: p50 / p99, ms | Votes; checkpoint, ms | Packets sent a second | 9,000 tx/s: p50 / p99 | Votes; checkpoint |
+|---|---|---|---|---|---|
+| 77351c8d | 264 / 424 | 99; 22 | 2,310 | 383 / 631 | 137; 28 |
+| With these changes | 219 / 366 | 73; 7 | 1,561 | 285 / 437 | 81; 11 |
+
+The votes now take about as long under load as they did for empty blocks.
+
 ## Not built
 
 | Option | Why |
