@@ -8,11 +8,19 @@ const (
 	// MinLoadPercent is the share of the rates that a leader must sustain in an overload to keep its term. It exceeds
 	// sustainedLoadPercent, so no leader omits a transaction for long at a constant base fee.
 	MinLoadPercent = 40
+	// executionTimePercent makes a validator whose execution is busy for two thirds of the time accept any throughput.
+	executionTimePercent = 60
 	// sustainedLoadPercent is the share of the rates that confirms a claim with Rules.TracksSurplus.
 	sustainedLoadPercent = 35
 	// blockLoadPercent is the share that confirms it in rules version 4.
 	blockLoadPercent = 40
 )
+
+// ComputeLocalCost returns what blocks of cost count toward MinLoadPercent on a validator that took executionTime for them. So machines
+// that are slower than the rates expect less of their leader. No block depends on the result.
+func ComputeLocalCost(cost, executionTime time.Duration) time.Duration {
+	return max(cost, executionTime*executionTimePercent/100)
+}
 
 // GetLoadMargin returns the cost by which the sum over consecutive blocks may differ from their mean load. It exceeds MaxBudget,
 // so a leader cannot reach it by moving work into one block.

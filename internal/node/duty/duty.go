@@ -27,7 +27,7 @@ const (
 	maxPollInterval = 100 * time.Millisecond
 	// A leader acknowledges a block once it has executed it, and may be toleratedSlowdown times slower than this validator.
 	toleratedSlowdown = 2
-	// A throughput of sufficientLoadPercent of the rates is tolerated. So is one down to protocol.MinLoadPercent whose
+	// A throughput of sufficientLoadPercent of the rates is tolerated. So is one down to protocol.MinLoadPercent of the local cost whose
 	// execution takes 1/busyDivisor of this validator's time: another leader would not be much faster.
 	sufficientLoadPercent, busyDivisor = 66, 2
 )
@@ -158,7 +158,7 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 func (t *Tracker) excuseAcknowledgement(wait time.Duration) time.Duration {
 	totalCost, totalTime := t.config.Execution.GetExecutionTotals()
 	cost, executionTime := totalCost-t.totalCost, totalTime-t.totalTime
-	excuse := min(max(executionTime*busyDivisor, cost*100/sufficientLoadPercent), cost*100/protocol.MinLoadPercent)
+	excuse := min(max(executionTime*busyDivisor, cost*100/sufficientLoadPercent), protocol.ComputeLocalCost(cost, executionTime)*100/protocol.MinLoadPercent)
 	t.totalCost, t.totalTime, t.excusedUntil = totalCost, totalTime, min(max(t.excusedUntil, t.runningTime-wait)+excuse, t.runningTime)
 	return min(t.runningTime-t.excusedUntil, wait-toleratedSlowdown*t.config.Execution.GetExecutionExcess())
 }

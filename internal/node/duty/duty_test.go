@@ -103,7 +103,8 @@ func TestThroughputExcusesALateAcknowledgement(t *testing.T) {
 		"high load on an idle voter":   {70, 10, false},
 		"lowest load on a busy voter":  {protocol.MinLoadPercent, 50, false},
 		"lowest load on an idle voter": {protocol.MinLoadPercent, 35, true},
-		"lower load on a busy voter":   {protocol.MinLoadPercent * 3 / 4, 90, true},
+		"lower load on a busy voter":   {protocol.MinLoadPercent * 3 / 4, 45, true},
+		"lower load on slow machines":  {protocol.MinLoadPercent * 3 / 4, 70, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, execution := newHarness(), new(fakeExecution)

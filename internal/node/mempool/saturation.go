@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// executionTimePercent of this node's execution time counts as a block's cost if that is more. So machines that are slower
-	// than the rates expect less of their leader.
-	executionTimePercent = 60
 	// claimMemoryMargins gives the time after the last claim at which the debt ends, in units of Capacity.GetLoadMargin. Witnesses
 	// replace a leader that omits a transaction from so many blocks with room.
 	claimMemoryMargins = 7
@@ -52,7 +49,7 @@ func (m *SaturationMeter) AddBlock(capacity *protocol.Capacity, block *execution
 	}
 	cost := capacity.ComputeCost(usage.Paid)
 	if len(block.Skipped) == 0 { // Nobody pays for the time that skipped entries take.
-		cost = max(cost, block.ExecutionTime*executionTimePercent/100)
+		cost = protocol.ComputeLocalCost(cost, block.ExecutionTime)
 	}
 	shortfall := duration*protocol.MinLoadPercent/100 - cost
 	if isFull && !usage.IsSaturated { // The block had no room for more.
