@@ -8,6 +8,9 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 )
 
+// minForwardedLoad bounds the factor by which small blocks reduce the limit on forwarding.
+const minForwardedLoad = 0.25
+
 // TakeAdmitted returns the submissions since its last call. The first one after it causes an Environment.RequestTick.
 func (p *Pool) TakeAdmitted() []*Entry {
 	p.mutex.Lock()
@@ -74,10 +77,13 @@ func (p *Pool) computeForwardingLimit() (limit time.Duration, isLimited bool) {
 	if time.Duration(p.payloads.finalizedHeight-p.payloads.executedHeight)*p.capacity.BlockInterval > maxQueueAge+p.capacity.Window {
 		return 0, false
 	}
+	var cost time.Duration
 	for _, block := range c.blocks {
-		limit += block.localCost
+		limit, cost = limit+block.localCost, cost+block.cost
 	}
-	return limit + 2*p.capacity.Window/time.Duration(len(p.peers)), true
+	// Slow machines execute less in a window, and their leader has the least time to validate more.
+	load := min(max(2*float64(cost)/float64(c.sumDurations()), minForwardedLoad), 1)
+	return limit + time.Duration(load*float64(2*p.capacity.Window))/time.Duration(len(p.peers)), true
 }
 
 // findUnrankedNonce returns the first nonce of a that is neither ordered nor in a Schedule.

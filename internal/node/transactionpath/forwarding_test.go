@@ -512,3 +512,21 @@ func TestLeaderProposesARelayInTheBlockAfterItsFundsArrive(t *testing.T) {
 	node.commitPayload(node.NewPayload(node.GetHeadPayload(), nil, funding).Seal())
 	require.Equal(t, [][]byte{relayed}, node.selectTransactions(node.GetHeadPayload()))
 }
+
+func TestEntryNodeForwardsLessWhileFullBlocksAreSmall(t *testing.T) {
+	const cost = time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(cost)
+	for range 40 {
+		child := node.newChild(max(node.tip.Height, 23) - 23)
+		child.Transactions = node.newTransactions(5, newSender, 5, blockInterval/20)
+		node.executePayload(node.finalizePayload(child))
+		if node.tip.Height == 32 {
+			for _, raw := range node.newTransactions(1000, newSender, 5, cost) {
+				node.submitTransaction(raw)
+			}
+		}
+	}
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.InDelta(t, 150, len(node.runFor(blockInterval)[2]), 1, "a quarter of two windows at twice the load of 25%")
+}

@@ -19,9 +19,6 @@ const (
 	// excusePercent weights the work that pays at least the tip, so that 40% of it excuses a leader. An honest one gives it 50%.
 	// Without that margin the order counter of a sender just below the tip list would be a random walk.
 	excusePercent = 150
-	// saturatedOrderDivisor slows the order counter of a saturated leader, which takes longer than relayTimeout to validate a relay,
-	// and meanwhile proposes whatever it has validated. Its blocks count by their duration, so small ones gain it no more time.
-	saturatedOrderDivisor = 3
 )
 
 // counters measure how long a leader has omitted one transaction. Neither falls below zero.
@@ -41,10 +38,7 @@ func (c *counters) addBlock(block *blockFacts, transaction *execution.Transactio
 	c.idle = max(c.idle-block.duration/fullBlockDivisor, 0)
 	lowerWork, totalWork := block.sumWorkBelow(tip)
 	excess := lowerWork - (totalWork-lowerWork)*excusePercent/100
-	if block.hasSlowValidation {
-		excess = time.Duration(float64(excess) * float64(block.duration) / float64(max(totalWork, 1)) / saturatedOrderDivisor)
-	}
-	c.order = max(c.order+excess, 0)
+	c.order = max(c.order+time.Duration(float64(excess)/block.orderDivisor), 0)
 }
 
 // tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.
@@ -57,8 +51,8 @@ type tipLevel struct {
 type blockFacts struct {
 	// isFull is the result of mempool.SaturationMeter.AddBlock. isSaturated means that the block is full only by its leader's claim.
 	isFull, isSaturated bool
-	// hasSlowValidation also covers a block without room between saturated ones.
-	hasSlowValidation   bool
+	// orderDivisor is the result of windowLoad.computeOrderDivisor.
+	orderDivisor        float64
 	duration            time.Duration
 	acknowledgedHeight  protocol.Height
 	observedAt          time.Time

@@ -208,8 +208,7 @@ func (m *Monitor) followChain(now time.Time) error {
 		}
 		facts := newBlockFacts(block, m.capacity, m.saturation.AddBlock(m.capacity, block), now)
 		m.recentBlocks = append(m.recentBlocks[max(len(m.recentBlocks)-maxRecentBlocks+1, 0):], facts)
-		recent := m.measureWindow()
-		facts.hasSlowValidation = facts.isSaturated || recent.hasSaturatedBlock && recent.load < maxSaturatedLoad
+		facts.orderDivisor = m.measureWindow().computeOrderDivisor(facts)
 		m.witnessed.addBlock(block, facts, m.pool.IsRestricted(m.head.Height()), now)
 		m.head = block
 	}

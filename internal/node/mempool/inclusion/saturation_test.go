@@ -46,12 +46,13 @@ func TestSaturatedLeaderWithUnevenBlocksGetsNoWaitAndNoFurtherRelays(t *testing.
 func TestSaturatedLeaderHasLongerToValidateAHighTip(t *testing.T) {
 	for _, loadPercent := range []time.Duration{41, 70} {
 		h := newHarness(t)
+		h.addLoadedBlocks(true, loadPercent, loadPercent, loadPercent, loadPercent)
 		h.declareLate(spec{Tip: 2 * ordinaryTip})
 		require.Equal(t, relayLeadBlocks+10, h.countExcusedBlocks(100, func() { h.addLoadedBlocks(true, loadPercent) }))
 	}
 }
 
-func TestLargeBlockCountsAsSaturatedOnlyAtALowLoad(t *testing.T) {
+func TestBlockWithoutRoomCountsLessOnlyAtALowLoad(t *testing.T) {
 	measureWait := func(loadPercent time.Duration) time.Duration {
 		h := newHarness(t)
 		h.addLoadedBlocks(true, loadPercent, loadPercent, loadPercent, loadPercent)
@@ -59,7 +60,7 @@ func TestLargeBlockCountsAsSaturatedOnlyAtALowLoad(t *testing.T) {
 		h.addLoadedBlocks(true, loadPercent, loadPercent, 160)
 		return h.GetWait() - relayLeadTime
 	}
-	require.Equal(t, blockInterval/saturatedOrderDivisor, measureWait(40))
+	require.InEpsilon(t, 160*time.Millisecond*10/18, measureWait(40), 0.001, "a load of 60%")
 	require.Equal(t, 160*time.Millisecond, measureWait(90))
 }
 
@@ -147,4 +148,14 @@ func TestDebtOfSaturationEndsWithTheTermOrTheClaims(t *testing.T) {
 		h.addLoadedBlocks(true, make([]time.Duration, 7)...)
 		require.Zero(t, h.GetWait(), name)
 	}
+}
+
+func TestClosedWindowLimitsTheRelaysAndSlowsTheOrderCounter(t *testing.T) {
+	h := newHarness(t)
+	h.acknowledgementLag = 12
+	for range 30 {
+		h.addLoadedBlocks(false, 50)
+	}
+	require.Equal(t, minWitnessCount, h.countWitnesses())
+	require.InDelta(t, 1.5, h.recentBlocks[len(h.recentBlocks)-1].orderDivisor, 0.01)
 }
