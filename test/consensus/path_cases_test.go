@@ -252,7 +252,15 @@ func listPathCases() map[string]pathCase {
 			check:    requireP99("burst", 0, 2*second),
 		},
 		"overload": {
-			scenario: newMission(10*second, []stream{overload, highestTips}), check: requireP99("highest tips", 0, 2*second),
+			scenario: newMission(10*second, []stream{overload, highestTips}),
+			check:    requireAll(requireNoFailure("highest tips"), requireP99("highest tips", 0, 600*time.Millisecond)),
+		},
+		"recovery after an overload": {
+			scenario: newMission(11*second, []stream{{Name: "overload", From: second, To: 7 * second, Rate: 15_000, Tip: idleTip}, highestTips}),
+			check: func(t testing.TB, result simulation.Result) {
+				requireP99("users", 9*second, 400*time.Millisecond)(t, result)
+				require.Zero(t, result.MeasureWindow(9*second, result.Duration).FailedCount)
+			},
 		},
 		"overload on slow machines": {
 			scenario: editScenario(newMission(10*second, []stream{{Name: "overload", From: second, To: 10 * second, Rate: 6000, Tip: idleTip}, highestTips}), func(c *scenario) {
@@ -260,7 +268,7 @@ func listPathCases() map[string]pathCase {
 			}),
 			check: requireP99("highest tips", 0, 2*second),
 		},
-		"overload of slow validation": {scenario: newSlowValidation(highestTips), check: requireP99("highest tips", 0, 2*second)},
+		"overload of slow validation": {scenario: newSlowValidation(highestTips), check: requireP99("highest tips", 0, second)},
 		"one key outbids everyone": {
 			scenario: editScenario(newMission(8*second, []stream{
 				{Name: "hot key", From: second, To: 8 * second, Rate: 120, SenderCount: 1, Tip: 1000 * idleTip, Work: heavyWork, Callee: 1},
