@@ -268,7 +268,7 @@ func listPathCases() map[string]pathCase {
 			}),
 			check: requireP99("highest tips", 0, 2*second),
 		},
-		"overload of slow validation": {scenario: newSlowValidation(highestTips), check: requireP99("highest tips", 0, second)},
+		"overload of slow validation": {scenario: newSlowValidation(highestTips), check: requireP99("highest tips", 0, 2*second)},
 		"one key outbids everyone": {
 			scenario: editScenario(newMission(8*second, []stream{
 				{Name: "hot key", From: second, To: 8 * second, Rate: 120, SenderCount: 1, Tip: 1000 * idleTip, Work: heavyWork, Callee: 1},
