@@ -186,6 +186,15 @@ func (c *Capacity) IsFull(usage BlockUsage) bool {
 	return c.isDepleted(usage.Remaining) || isLimitReached(usage.GasUsed, usage.GasLimit, params.MaxTxGas)
 }
 
+// IsWindowFull reports whether the window of balance leaves so little room that its block is full.
+func (c *Capacity) IsWindowFull(balance Balance) bool {
+	room := c.ComputeWork(c.Window)
+	for _, entry := range balance.Window {
+		room = room.Subtract(entry.Paid)
+	}
+	return c.Rules.HasWindow && c.isDepleted(room)
+}
+
 // isDepleted reports whether a component of room is below half of MaxBudget.
 func (c *Capacity) isDepleted(room Work) bool {
 	threshold := c.MaxBudget.divide(2)

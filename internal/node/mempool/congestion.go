@@ -38,6 +38,8 @@ type recentBlock struct {
 	// cost is that of the paid work, and executionTime what it took on this node.
 	duration, cost, executionTime time.Duration
 	transactionCount              int
+	// reachesLimit means that the block is full for another reason than its window or its leader's claim.
+	reachesLimit bool
 	// localCost is the forwarding cost of this node's submissions, if isFull.
 	localCost time.Duration
 	// localWeight is the weight of those submissions, in any block.
@@ -104,11 +106,14 @@ func (c *congestion) hasFullBlock() bool {
 	return slices.ContainsFunc(c.blocks, func(block recentBlock) bool { return block.isFull })
 }
 
-// usesCapacity reports whether the recent blocks used a third of the rates, or of this node's time. Others are
+// usesCapacity reports whether a recent block reached a limit, or all used a third of the rates or of this node's time. Others are
 // full only because their leader is slow, and do not show an overload of the network.
 func (c *congestion) usesCapacity() bool {
 	var cost, executionTime time.Duration
 	for _, block := range c.blocks {
+		if block.reachesLimit {
+			return true
+		}
 		cost, executionTime = cost+block.cost, executionTime+block.executionTime
 	}
 	return 3*max(cost, executionTime) >= c.sumDurations()

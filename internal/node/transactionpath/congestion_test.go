@@ -361,6 +361,16 @@ func TestSlowLeaderCausesNoRefusalOnAnIdleMachine(t *testing.T) {
 	}
 }
 
+func TestBlocksThatReachALowLimitCauseRefusals(t *testing.T) {
+	const maxCount = 4
+	node := newModelNode(t, 3, func(genesis *protocol.Genesis) { genesis.Limits.TransactionCount = maxCount })
+	node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+	for range 2 * time.Second / blockInterval {
+		node.commitTransactions(node.newTransactions(maxCount, newSender, 1, time.Millisecond)...)
+	}
+	require.True(t, node.path.GetStatus().IsRefusing)
+}
+
 func TestNodeThatIsFarBehindHoldsBackNoSubmission(t *testing.T) {
 	const cost = 50 * time.Millisecond
 	node := newModelNode(t, 3)
