@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Load is the state of a validator's own work, which has priority over the snapshots of its peers.
@@ -14,10 +16,11 @@ type Load struct {
 }
 
 // The CPU time for snapshots in each second, to all peers together. A leader's is not 0, because a term can last
-// indefinitely, and the leader may be one of only f+1 honest validators that hold a snapshot.
+// indefinitely, and while further validators are behind, the leader may be one of only f+1 that hold a snapshot.
 const (
-	busyBudget   = time.Second / 8
-	leaderBudget = time.Second / 32
+	// reducedBudget applies to a validator that is busy or leads, and minBudget to one that is both.
+	reducedBudget = time.Second / 8
+	minBudget     = time.Second / 32
 )
 
 // byteCosts has the CPU time to read and hash one byte, as measured at full size. Unlike the elapsed time of a read,
@@ -27,13 +30,18 @@ var byteCosts = [kindCount]time.Duration{KindIndex: 5 * time.Nanosecond, KindSta
 // pacer limits the builds and the chunk reads of a Server to the spare CPU time. It is safe for concurrent use.
 type pacer struct {
 	getLoad func() Load
+	// isLeaderNeeded is set if fewer than f+1 validators remain without f faulty ones, the requester and the leader.
+	isLeaderNeeded bool
 	// The limiters count nanoseconds.
-	busyLimiter, leaderLimiter *rate.Limiter
+	reducedLimiter, minLimiter *rate.Limiter
 }
 
-func newPacer(getLoad func() Load) *pacer {
+func newPacer(getLoad func() Load, set *quorum.Set) *pacer {
 	burst := int(targetChunkBytes * byteCosts[KindState])
-	return &pacer{getLoad, rate.NewLimiter(rate.Limit(busyBudget), burst), rate.NewLimiter(rate.Limit(leaderBudget), burst)}
+	return &pacer{
+		getLoad: getLoad, isLeaderNeeded: set.Size() <= 2*set.WeakQuorum(),
+		reducedLimiter: rate.NewLimiter(rate.Limit(reducedBudget), burst), minLimiter: rate.NewLimiter(rate.Limit(minBudget), burst),
+	}
 }
 
 // waitForBudget charges a chunk of byteCount bytes to the budget of the current load. It returns early once stopped is closed.
@@ -42,11 +50,15 @@ func newPacer(getLoad func() Load) *pacer {
 // most one more chunk in its term, and a small network would lack f+1 fast builders without it.
 func (p *pacer) waitForBudget(stopped <-chan struct{}, kind Kind, byteCount int) {
 	cost := byteCount * int(byteCosts[kind])
-	switch load := p.getLoad(); {
-	case load.IsLeader || load.IsNextLeader && load.IsBusy:
-		waitForTokens(stopped, p.leaderLimiter, cost)
-	case load.IsBusy:
-		waitForTokens(stopped, p.busyLimiter, cost)
+	load := p.getLoad()
+	if p.isLeaderNeeded {
+		load = Load{IsBusy: load.IsBusy}
+	}
+	switch {
+	case load.IsBusy && (load.IsLeader || load.IsNextLeader):
+		waitForTokens(stopped, p.minLimiter, cost)
+	case load.IsBusy || load.IsLeader:
+		waitForTokens(stopped, p.reducedLimiter, cost)
 	}
 }
 

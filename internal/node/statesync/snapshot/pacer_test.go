@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,21 +10,24 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // setLoad gives s a pacer whose burst is used, so that the small chunks of a test must wait.
 func setLoad(s *Server, load Load) {
-	s.pacer = newPacer(func() Load { return load })
-	s.pacer.busyLimiter.AllowN(time.Now(), s.pacer.busyLimiter.Burst())
-	s.pacer.leaderLimiter.AllowN(time.Now(), s.pacer.leaderLimiter.Burst())
+	s.pacer = newPacer(func() Load { return load }, s.config.Network.ValidatorSet)
+	s.pacer.reducedLimiter.AllowN(time.Now(), s.pacer.reducedLimiter.Burst())
+	s.pacer.minLimiter.AllowN(time.Now(), s.pacer.minLimiter.Burst())
 }
 
 func TestBuildsAndChunksUseOnlyTheBudgetOfTheLoad(t *testing.T) {
 	runWithIndex(t, 1, func(t *testing.T, h *harness) {
+		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
 		// A slowdown is the elapsed time divided by the CPU time. Under the fake clock, only waiting takes time.
 		for load, expectedSlowdown := range map[Load]float64{
-			{}: 0, {IsNextLeader: true}: 0, {IsBusy: true}: 8, {IsLeader: true}: 32, {IsNextLeader: true, IsBusy: true}: 32,
+			{}: 0, {IsNextLeader: true}: 0, {IsBusy: true}: 8, {IsLeader: true}: 8,
+			{IsLeader: true, IsBusy: true}: 32, {IsNextLeader: true, IsBusy: true}: 32,
 		} {
 			for kind := range kindCount {
 				s := h.newServer(0, h.Current)
@@ -57,19 +61,41 @@ func TestBuildsAndChunksUseOnlyTheBudgetOfTheLoad(t *testing.T) {
 
 func TestSnapshotCompletesIfItNeedsTheSignatureOfABusyLeader(t *testing.T) {
 	runWithIndex(t, 1, func(t *testing.T, h *harness) {
+		h.setValidators(protocoltest.NewFixture(t, 5))
 		setLoad(h.servers[0], Load{IsLeader: true, IsBusy: true})
 		setLoad(h.servers[1], Load{IsNextLeader: true, IsBusy: true})
-		h.startServers(0, h.servers[:2]...) // The third server never signs.
+		h.startServers(0, h.servers[:2]...) // The other servers never sign.
 		require.NoError(t, h.installSnapshot(t.Context(), h.selectSnapshot(KindIndex)))
 		require.Equal(t, h.Source.Chain.Head().Load().Hash(), h.Empty.Chain.Head().Load().Hash())
 	})
+}
+
+func TestLeaderDelaysNoSnapshotWhileFValidatorsNeverSign(t *testing.T) {
+	// The straggler timeout passes once at 7 validators, whose first builders are 4, 5, 0 and 1.
+	for validatorCount, maxDuration := range map[int]time.Duration{4: time.Second, 7: minStragglerTimeout + time.Second} {
+		t.Run(strconv.Itoa(validatorCount), func(t *testing.T) {
+			runWithIndex(t, 1, func(t *testing.T, h *harness) {
+				h.setValidators(protocoltest.NewFixture(t, validatorCount))
+				setLoad(h.servers[0], Load{IsLeader: true})
+				limiter := h.servers[0].pacer.reducedLimiter
+				for range 1000 {
+					limiter.ReserveN(time.Now(), limiter.Burst()) // Faulty peers have used the budget of almost 3 minutes.
+				}
+				h.startServers(0, h.servers[:len(h.servers)-h.validators.Network.ValidatorSet.WeakQuorum()+1]...)
+				startTime := time.Now()
+				h.selectSnapshot(KindIndex)
+				require.Less(t, time.Since(startTime), maxDuration)
+			})
+		})
+	}
 }
 
 func TestStoppedServerDoesNotWaitForItsBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		stopped, startTime := make(chan struct{}), time.Now()
 		time.AfterFunc(time.Second, func() { close(stopped) })
-		newPacer(func() Load { return Load{IsLeader: true} }).waitForBudget(stopped, KindState, 100*targetChunkBytes)
+		set := protocoltest.NewFixture(t, largerValidatorCount).Network.ValidatorSet
+		newPacer(func() Load { return Load{IsLeader: true} }, set).waitForBudget(stopped, KindState, 100*targetChunkBytes)
 		require.Equal(t, time.Second, time.Since(startTime))
 	})
 }

@@ -174,7 +174,8 @@ func (s *Search) observeBuilders(result pollResult) {
 		return
 	}
 	s.refusedSince = time.Time{}
-	if result.busyCount >= threshold {
+	// One of the first builders may be the leader, which is no reason to delay the others.
+	if result.busyCount > threshold || s.needsMoreBuilders && result.busyCount == threshold {
 		s.busyTime = time.Now()
 	}
 	// If each builder has signed or is silent, and there is no certificate, some signatures are false.
@@ -211,13 +212,14 @@ func (s *Search) observeRefusal(result pollResult) {
 }
 
 // selectBuilders replaces those that refuse or are not connected. It selects a quarter more than must sign, or, if those
-// are late, so many that the honest ones suffice. Nodes that catch up together select the same ones.
+// are late, so many that the honest ones suffice without the leader, which hashes slowly. Nodes that catch up together
+// select the same ones.
 func (s *Search) selectBuilders() {
 	set := s.client.config.Network.ValidatorSet
 	count := set.WeakQuorum() + (set.WeakQuorum()+3)/4
 	firstIndex := quorum.ValidatorIndex(uint64(s.height/Interval) * uint64(count) % uint64(set.Size()))
 	if s.needsMoreBuilders {
-		count = max(count, 2*set.WeakQuorum()-1)
+		count = max(count, 2*set.WeakQuorum())
 	}
 	peers := s.client.mesh.ListConnectedPeers()
 	slices.Sort(peers)

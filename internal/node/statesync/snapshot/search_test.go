@@ -50,7 +50,7 @@ func TestBuildersThatNeverSignAreReplacedWithoutAskingAll(t *testing.T) {
 		h.setValidators(protocoltest.NewFixture(t, largerValidatorCount))
 		h.startServers(0, h.servers[:10]...)
 		h.selectSnapshot(KindState)
-		require.Equal(t, []int{0, 1, 2, 3, 8, 9, 10, 11, 12, 13, 14}, h.listBuilders(KindState))
+		require.Equal(t, []int{0, 1, 2, 3, 4, 8, 9, 10, 11, 12, 13, 14}, h.listBuilders(KindState))
 	})
 }
 

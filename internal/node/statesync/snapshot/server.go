@@ -84,7 +84,7 @@ func newServer(config Config) *Server {
 	s := &Server{
 		config: config, buildSignals: [...]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
 		getDiskUsage: vfs.Default.GetDiskUsage, leases: make([][kindCount]lease, config.countPeers()),
-		pacer: newPacer(config.GetLoad), stopped: make(chan struct{}),
+		pacer: newPacer(config.GetLoad, config.Network.ValidatorSet), stopped: make(chan struct{}),
 	}
 	for range s.leases {
 		s.openLimiters = append(s.openLimiters, [...]*rate.Limiter{newOpenLimiter(), newOpenLimiter()})
