@@ -16,6 +16,8 @@ import (
 const (
 	// RetryInterval is the period at which entries expire, blocked senders are read again, and waiting submissions are forwarded again.
 	RetryInterval = time.Second
+	// CongestedRetryInterval replaces it for forwarding while blocks are full. Two such retries still fit in peerLifetime.
+	CongestedRetryInterval = 2 * RetryInterval
 	// MaxSenderReads bounds the accounts whose state one step reads without being paid for it.
 	MaxSenderReads = 1024
 	// A sweep releases the mutex after each account that completes sweepStepNonces.

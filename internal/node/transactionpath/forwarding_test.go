@@ -530,3 +530,10 @@ func TestEntryNodeForwardsLessWhileFullBlocksAreSmall(t *testing.T) {
 	node.leaders = []quorum.ValidatorIndex{2}
 	require.InDelta(t, 150, len(node.runFor(blockInterval)[2]), 1, "a quarter of two windows at twice the load of 25%")
 }
+
+func TestRetriesAreRarerWhileBlocksAreFull(t *testing.T) {
+	node := newModelNode(t, 1)
+	node.commitFullBlocks(blockInterval, 5)
+	node.submitTransaction(node.newTransaction(newSender, 5, lightCost))
+	require.Len(t, node.runFor(peerLifetime)[0], 3, "the first batch and two retries")
+}

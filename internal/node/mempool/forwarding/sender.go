@@ -95,7 +95,7 @@ func (s *Sender) Tick() (deadline time.Time) {
 	}
 	hasBacklog := len(s.queue) > 0
 	s.queue = append(s.queue, s.pool.TakeAdmitted()...)
-	if now.Sub(s.retriedAt) >= mempool.RetryInterval {
+	if now.Sub(s.retriedAt) >= s.getRetryInterval() {
 		s.retriedAt = now
 		s.queueRetries(hasBacklog)
 		s.sendResends(now)
@@ -107,8 +107,16 @@ func (s *Sender) Tick() (deadline time.Time) {
 	case len(s.resends) > 0 && !s.awaitsCredit:
 		return s.nextResendAt
 	default:
-		return s.retriedAt.Add(mempool.RetryInterval)
+		return s.retriedAt.Add(s.getRetryInterval())
 	}
+}
+
+// getRetryInterval is longer while blocks are full. The leader then holds seconds of work, and each retry repeats all of it.
+func (s *Sender) getRetryInterval() time.Duration {
+	if !s.isFollower() && s.pool.IsCongested() {
+		return mempool.CongestedRetryInterval
+	}
+	return mempool.RetryInterval
 }
 
 // selectRecipients moves a follower through all of its validators while a submission is overdue, because any
