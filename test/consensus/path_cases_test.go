@@ -276,6 +276,8 @@ func listPathCases() map[string]pathCase {
 			check: requireP99("users", 0, 1500*time.Millisecond),
 		},
 		"wrong estimates on a leader that lacks its results": {scenario: simulation.DrawScenario(734), minSeed: 734},
+		"the leader is the entry node of three bots":         {scenario: simulation.DrawScenario(63), minSeed: 63, knownFailure: "property 5: in an overload"},
+		"nonce chains beside bots":                           {scenario: simulation.DrawScenario(58), minSeed: 58, knownFailure: "property 5: 16 senders crowded the others out"},
 		"one leader slows down": {
 			scenario: newMission(12*second, nil, fault{From: second, To: 12 * second, LeaderCount: 1, Slowdown: 5}), check: requireP99("users", 0, 4*second),
 		},

@@ -25,6 +25,8 @@ The queue before sender recovery took 250 ms of that for a lasting overload, shr
 
 **Rejected.** A higher age limit after a change of leader: an overload that starts then would build a backlog of that many more seconds.
 
+[A later fix](costly-leaders-in-a-row.md) has replaced the usual share.
+
 **Cost.** The transactions that were refused now wait: the p99 of those runs is 7 to 14 s. In an overload within 30 s of a change of leader, a node whose own traffic has not risen refuses later.
 A load above seven eighths of what the successor executes is still refused. So are about 1,200 transactions, instead of 2,320, in the case "49 costly liars of 150". A fixed allowance for nodes with little traffic did not change that.
 
