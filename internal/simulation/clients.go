@@ -11,7 +11,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
-	"github.com/pinchain/pinchain/internal/node/readiness"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/simulation/pathcheck"
 )
@@ -147,16 +146,10 @@ func (r *scenarioRun) selectEntry(next *request) *process {
 		position = r.clients.random.Uint64()
 	}
 	for ; ; position++ {
-		if h := r.hosts[position%uint64(len(r.hosts))]; r.isWorking(h) && r.hasLease(h.process) {
+		if h := r.hosts[position%uint64(len(r.hosts))]; r.isWorking(h) {
 			return h.process
 		}
 	}
-}
-
-// hasLease is false for a node that lacks a block which was certified a lease duration ago. A real one tells its clients that it is syncing.
-func (r *scenarioRun) hasLease(p *process) bool {
-	height := int(p.chain.Head().Load().Height())
-	return height >= len(r.observer.executedAt) || r.now-r.observer.executedAt[height] <= readiness.MinLeaseDuration
 }
 
 func (r *scenarioRun) sendRequest(next *request) {
