@@ -8,9 +8,7 @@ const (
 	// maxRecoveryTime bounds the chain time of a recovery. A block with room counts roomFactor times its duration.
 	maxRecoveryTime = 30 * time.Second
 	roomFactor      = 10
-	// In a recovery, a backlog may grow to growthFactor times the one that the outage left.
-	growthFactor = 2
-	// It may also hold an equal share of the work that accrued in the outage, and 1/senderDivisor of that work for one sender.
+	// In a recovery, a backlog may hold an equal share of the work that accrued in the outage, and 1/senderDivisor of that work for one sender.
 	senderDivisor = 8
 )
 
@@ -30,7 +28,7 @@ type drainMeter struct {
 	earnedCredit int
 	// recoveryTime is what remains of maxRecoveryTime. The other fields are the arguments of startRecovery.
 	recoveryTime, outageDuration time.Duration
-	outageWeight                 int
+	maxWeight                    int
 }
 
 func (m *drainMeter) addAdmitted(weight int) { m.credit = max(m.credit-weight*drainDenominator, 0) }
@@ -44,16 +42,16 @@ func (m *drainMeter) addBlock(block *recentBlock) {
 	m.earnedCredit, m.recoveryTime = m.earnedCredit+block.localWeight*drainNumerator, max(m.recoveryTime-elapsed, 0)
 }
 
-// startRecovery follows an outage of outageDuration that has left submissions of backlogWeight. The next leader serves the entry nodes
+// startRecovery follows an outage of outageDuration, and lets the submissions grow to maxWeight. The next leader serves the entry nodes
 // unevenly, and clients move their transactions between them. So one backlog can grow for seconds while their sum shrinks.
-func (m *drainMeter) startRecovery(outageDuration time.Duration, backlogWeight int) {
-	m.recoveryTime, m.outageDuration, m.outageWeight = maxRecoveryTime, min(outageDuration, maxRecoveryTime), backlogWeight
+func (m *drainMeter) startRecovery(outageDuration time.Duration, maxWeight int) {
+	m.recoveryTime, m.outageDuration, m.maxWeight = maxRecoveryTime, min(outageDuration, maxRecoveryTime), maxWeight
 }
 
 // isRecovering reports whether a recent outage explains the submissions of one of validatorCount entry nodes.
 func (m *drainMeter) isRecovering(backlogWeight int, cost backlogCost, validatorCount int) bool {
 	isWithinShare := cost.largestSender <= m.outageDuration/senderDivisor && cost.sum-cost.largestSender <= m.outageDuration/time.Duration(validatorCount)
-	return m.recoveryTime > 0 && (backlogWeight <= growthFactor*m.outageWeight || isWithinShare)
+	return m.recoveryTime > 0 && (backlogWeight <= m.maxWeight || isWithinShare)
 }
 
 // closeInterval follows each change of the head, after which the submissions have backlogWeight. It reports whether the admissions

@@ -98,20 +98,37 @@ func (p *Pool) IsBehind(networkHeight protocol.Height) bool {
 }
 
 // DiscardProposals follows a change of leader, which may abandon the unfinalized proposals. Their transactions wait again.
-// If a submission has waited for a window, the change ends an outage.
+// If an executable submission has waited for a window, the change ends an outage.
 func (p *Pool) DiscardProposals() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now, longestWait := p.config.Now(), time.Duration(0)
-	for _, e := range p.local.entries {
-		longestWait = max(longestWait, now.Sub(e.submission.admittedAt))
-	}
-	if c := &p.congestion; longestWait >= p.capacity.Window && !c.showsOverload(p.capacity.Window) {
-		c.drain.startRecovery(longestWait, p.local.weight)
+	if wait, weight := p.measureExecutableBacklog(); wait >= p.capacity.Window && !p.congestion.showsOverload(p.capacity.Window) {
+		p.congestion.drain.startRecovery(wait, p.local.weight+weight) // The executable submissions may double.
 		p.followsOutage.Store(true)
 	}
 	p.saturation.StartTerm(p.payloads.getKnownHeight())
 	p.resetOrderedHeights()
+}
+
+// measureExecutableBacklog covers the submissions that continue their senders' executed nonces. A sender waits from its last
+// progress on, or from the arrival of its next nonce, so the time behind a gap does not count.
+func (p *Pool) measureExecutableBacklog() (longestWait time.Duration, weight int) {
+	now, head := p.config.Now(), p.head.Load()
+	for _, a := range p.table.accounts {
+		if len(a.submissions) == 0 {
+			continue
+		}
+		chain := a.startChain(a.Nonce, head)
+		if first := chain.entry; first != nil && first.submission != nil && !chain.isRestricted {
+			longestWait = max(longestWait, min(now.Sub(first.submission.admittedAt), now.Sub(a.advancedAt)))
+		}
+		for ; chain.entry != nil && !chain.isRestricted; chain.advance() {
+			if chain.entry.submission != nil {
+				weight += ComputeWeight(chain.entry.Raw)
+			}
+		}
+	}
+	return longestWait, weight
 }
 
 func (p *Pool) resetOrderedHeights() {

@@ -345,6 +345,23 @@ func TestChangeOfLeaderInAnOverloadDoesNotSuspendRefusals(t *testing.T) {
 	require.True(t, node.path.GetStatus().IsRefusing)
 }
 
+func TestTransactionThatCouldNotExecuteShowsNoOutage(t *testing.T) {
+	for _, closesGap := range []bool{false, true} {
+		node := newModelNode(t, 3)
+		missing := node.newTransaction(1, 1, lightCost)
+		node.submitTransaction(node.newTransaction(1, 1, lightCost))
+		node.advanceTime(20 * time.Second)
+		if closesGap {
+			node.submitTransaction(missing)
+		}
+		node.leaders = node.leaders[1:]
+		node.advanceTime(0)
+		node.submitTransaction(node.newTransaction(newSender, 1, lightCost))
+		node.commitFullBlocks(2*time.Second, 1)
+		require.True(t, node.path.GetStatus().IsRefusing, "closed gap: %t", closesGap)
+	}
+}
+
 func TestSlowLeaderCausesNoRefusalOnAnIdleMachine(t *testing.T) {
 	const cost = 30 * time.Millisecond
 	for executionTime, isRefused := range map[time.Duration]bool{blockInterval / 4: false, blockInterval / 2: true} {

@@ -11,7 +11,7 @@
 
 The simulator omits that queue. With a prototype that added it, five costly leaders of 16 caused refusals in 3 of 24 seeds without the second fix, and in none with it. A run on 150 machines with the first fix failed no transaction.
 
-**A bug of the first version.** On real processes, a change of leader in an overload suspended refusals for 10 s. Three rules could cause that, and all are changed: a node between two phases of refusals started a recovery, each further change doubled its allowance, and refusals needed half of the rates. The simulator did not show the pause.
+**A bug of the first version.** On real processes, a change of leader in an overload suspended refusals for 10 s. Three rules could cause that, and all are changed: a node between two phases of refusals started a recovery, each further change doubled its allowance, and refusals needed half of the rates. The simulator did not show the pause. An independent model tester then found that one transaction behind a nonce gap made any change of leader an outage of 30 s. Only the time in which a transaction was next for its sender now counts (`TestTransactionThatCouldNotExecuteShowsNoOutage`).
 
 **Failed.** An allowance of 1.5 times the backlog still refused the busiest sender in 1 of 12 seeds. Twice the backlog alone refused it when it moved to another node after the last change of leader.
 
