@@ -385,6 +385,9 @@ func listPathCases() map[string]pathCase {
 		"5 leaders hang while bots outbid everyone, in another order": {
 			scenario: hangingLeaders, minSeed: 5, check: requireP99("users", 0, 4*second),
 		},
+		"5 leaders hang while bots outbid everyone, in two more orders": {
+			scenario: hangingLeaders, minSeed: 2, extraSeedCount: 1, check: requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload|p99 of users",
+		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
 		}), knownFailure: "property 5: in an overload", extraSeedCount: 1},
