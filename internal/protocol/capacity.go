@@ -186,13 +186,13 @@ func (c *Capacity) IsFull(usage BlockUsage) bool {
 	return c.isDepleted(usage.Remaining) || isLimitReached(usage.GasUsed, usage.GasLimit, params.MaxTxGas)
 }
 
-// IsWindowFull reports whether the window of balance leaves so little room that its block is full.
-func (c *Capacity) IsWindowFull(balance Balance) bool {
+// LacksWork reports whether the budget or the window of balance leaves so little room that its block is full.
+func (c *Capacity) LacksWork(balance Balance) bool {
 	room := c.ComputeWork(c.Window)
 	for _, entry := range balance.Window {
 		room = room.Subtract(entry.Paid)
 	}
-	return c.Rules.HasWindow && c.isDepleted(room)
+	return c.Rules.HasWindow && c.isDepleted(room.limitTo(balance.Remaining))
 }
 
 // isDepleted reports whether a component of room is below half of MaxBudget.

@@ -38,7 +38,7 @@ type recentBlock struct {
 	// cost is that of the paid work, and executionTime what it took on this node.
 	duration, cost, executionTime time.Duration
 	transactionCount              int
-	// reachesLimit means that the block is full for another reason than its window or its leader's claim.
+	// reachesLimit means that the block is full by the limit on gas, bytes or count.
 	reachesLimit bool
 	// localCost is the forwarding cost of this node's submissions, if isFull.
 	localCost time.Duration

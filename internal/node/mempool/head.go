@@ -109,7 +109,7 @@ func (p *Pool) recordUsage(block *execution.Block) {
 	recent.cost, recent.executionTime = p.capacity.ComputeCost(usage.Paid), block.ExecutionTime
 	totalCost, totalTime := p.GetExecutionTotals()
 	p.executionTotals.Store(&executionTotals{totalCost + recent.cost, totalTime + recent.executionTime})
-	recent.reachesLimit = p.capacity.IsFull(usage) && !usage.IsSaturated && !p.capacity.IsWindowFull(block.GetBalance())
+	recent.reachesLimit = p.capacity.IsFull(usage) && !usage.IsSaturated && !p.capacity.LacksWork(block.GetBalance())
 	p.estimator.decayUsages(recent.duration)
 	payload := p.payloads.findPayload(block.PayloadHash())
 	for index, work := range block.Works {
