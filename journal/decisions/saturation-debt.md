@@ -41,7 +41,7 @@ The debt alone was not enough. In [the runs](../measurements/slow-leader.md), th
 | Strictly by tip | A sender with rising tips has its last nonce validated first. An item now takes the tip of its probable predecessor. |
 | Polling for late transactions less often behind full blocks; acknowledging up to three blocks beyond the leader's execution; refusing the leader's busiest clients | None helped in the simulation. |
 
-**Two simulated cases are borderline.** With bots that outbid everyone, the base failed one of them on 8 of the first 12 seeds. The outcome depends on which bots share an entry node, and the simulation lacks the queue that paces admission.
+**Two simulated cases are borderline.** With bots that outbid everyone, the base failed one of them on 9 of the first 12 seeds. The outcome depends on which bots share an entry node, and the simulation lacks the queue that paces admission.
 At the seed of CI, the throughput after two hanging leaders moved between 66 and 90% with almost any change. We tried about 100 combinations of reasonable variants, and kept one that passes. The claim's delay of 200 ms and the retries' 2 s were chosen that way, over 100 ms and 2.5 s. So those passes are no evidence for the design.
 
 ## No limiter became unnecessary
