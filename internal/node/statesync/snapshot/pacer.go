@@ -65,8 +65,12 @@ func (p *pacer) waitForBudget(stopped <-chan struct{}, kind Kind, byteCount int)
 // waitForTokens takes tokenCount tokens, a burst at a time, so that concurrent callers alternate. It returns early once stopped is closed.
 func waitForTokens(stopped <-chan struct{}, limiter *rate.Limiter, tokenCount int) {
 	for ; tokenCount > 0; tokenCount -= limiter.Burst() {
+		delay := limiter.ReserveN(time.Now(), min(tokenCount, limiter.Burst())).Delay()
+		if delay == 0 { // Concurrent selects on expired timers crash the race detector in a synctest bubble.
+			continue
+		}
 		select {
-		case <-time.After(limiter.ReserveN(time.Now(), min(tokenCount, limiter.Burst())).Delay()):
+		case <-time.After(delay):
 		case <-stopped:
 			return
 		}
