@@ -1,15 +1,104 @@
 # Overload, lying leaders and latency on many machines
 
-## Question for the run on 52 machines
+## Questions
 
-One machine cannot give a validator 4 cores of its own and more than 48 peers, which is where payloads travel through 50 relays. What do the leader and a voter compute at 3,000 and 9,000 tx/s on real machines,
-and which traffic and which complaints end the terms in an overload? 52 validators are the smallest network with that dispersal. The run uses [this scenario](overload-runs-profile.toml) and commit 77351c8d.
+These were written before each run.
 
-## Questions for the runs on 150 machines
+| Machines | Question |
+|---|---|
+| 52 | One machine cannot give a validator 4 cores of its own and more than 48 peers, which is where payloads travel through relays. What do the leader and a voter compute at 3,000 and 9,000 tx/s, and which traffic and which complaints end the terms in an overload? |
+| 52 | One shared host is too noisy to show what yielding the cores gains, and has no links whose cost grows with the number of blocks. What do that change and blocks of 50 ms gain, and what do they cost at the peak? |
+| 150 | The leader's traffic, the votes and the liars' chance to lead grow with the number of validators, and three earlier repairs passed on fewer and failed there. Do the changes hold the peak in an overload and beside costly leaders? How do they compare with 0.2.0 on the same machines? |
 
-The targets are stated for 150 machines, and the leader's traffic, the votes and the liars' chance to lead grow with that number. Three earlier repairs of the overload passed on fewer, and failed there.
-Do the changes hold the peak in an overload and beside costly leaders, and how do the latency and the peak compare with 0.2.0 on the same machines? The runs use [this scenario](overload-runs.toml). The first is early enough to fix what it shows.
+## Method
 
-## Question for the comparisons on 52 machines
+The machines were shared EPYC VMs of 4 cores, with the mission's links and data. The runs on 52 use [a short scenario](overload-runs-profile.toml), and those on 150 [a longer one](overload-runs.toml).
+[An earlier entry](time-on-150-machines.md#method) explains the phases, the shares of CPU time and the limit. The nodes had default settings, apart from debug logs, the profiler and `sync.retained_blocks`, which a disk of 32 GiB needs.
 
-One shared host is too noisy to show what yielding the cores gains, and has no tunnel or links whose cost grows with the number of blocks. What do that change and blocks of 50 ms gain, and what do they cost at the peak?
+**Every figure is from one run.** No slow VM was replaced, no run replayed, and only runs on one cluster can be compared. Every promise that a run exercised held. The runs cost 816 core-hours.
+
+## 0.2.0 and a547a49f on the same 150 machines
+
+Seed 48104; a547a49f ran first. Each built its own genesis, so their orders of leaders differ. The checker compared 2.10 million receipts and 177 million answers of a547a49f. **That run missed 10 bounds**, and four VMs were still behind at its end, which failed the check of convergence and the evidence of one fault.
+
+| Window | 0.2.0: p50 / p99, ms | Receipts/s | Failed | Honest leaders replaced | a547a49f: p50 / p99, ms | Receipts/s | Failed | Honest leaders replaced |
+|---|---|---|---|---|---|---|---|---|
+| 3,000 tx/s; the leaders were in regions b and a | 230 / 351 | 3,001 | 0 | 0 | 207 / 385 | 2,999 | 0 | 0 |
+| Five costly leaders: first 10 s | 5,829 / infinite | 1,203 | 559 | | 3,372 / **10,828** | 1,966 | 0 | |
+| The next 25 s | 257 / infinite | 3,589 | 2,945 | 0 | 285 / **7,212** | 3,412 | 0 | 0 |
+| 9,000/s | 843 / infinite | 6,907 | 19,389 | 5 | 338 / 553 | 9,001 | 0 | 0 |
+| 12,000/s for 60 s | 6,603 / infinite | 7,686 | 327,923 | 20 | 480 / **infinite** | 11,599 | **30,046** | 1 |
+| A ramp to 17,000/s; the peak over 5 s | | 10,376 | | 5 | | 10,913 | | **2** |
+| 28,000/s | Highest tips: 1,217 / 3,290 | 5,403 | | 11 | Highest tips: 639 / **1,609** | **7,378** | | **1** |
+| The same, while the leader hangs | Highest tips: 1,485 / 3,453 | 5,235 | | 7 | Highest tips: 668 / **1,334** | **9,126** | | **1** |
+| Back at 3,000/s | No recovery in 20 s | | 46,239 | 4 | Recovery in 4.5 s | | 6,901 | 0 |
+| 49 paused: first 10 s | 527 / 2,388 | 2,913 | 0 | 0 | 473 / 1,661 | 2,924 | 0 | 0 |
+| The next 15 s | 553 / 1,672 | 3,005 | 0 | 0 | 443 / **554** | 2,988 | 0 | 0 |
+| 64 hostile wallets at ten times the budget | 555 / infinite | 2,669 | 3,446 | 0 | 421 / 732 | 2,981 | 0 | 0 |
+
+- The healthy p99 is **34 ms worse**. A leader in region a is farther from region c, which the simulator puts at 35 ms, but these runs do not separate that from the code. A later healthy window gave 233 / 353 and 211 / 372 ms, with leaders in the same regions.
+- With the liars, `pinbench` made honest leaders resign, so that column is empty. In the run of 0.2.0, the pause missed the leader, which had just changed.
+- All failures at 12,000/s were scheduled within about 12 s. The leader fell behind and lost its term. Its successor, in region c, carried the load for the last 40 s at a p99 of about 0.6 s.
+- Of the five honest leaders that were replaced, three were slow and fell for a late acknowledgement. One was far and handed over. One lost its term at once after the hanging leader, for a cause that we did not trace.
+
+### Where the time goes
+
+The tables are of a547a49f. The first two are of 25 s at 3,000 tx/s, with the leader in region a.
+
+| | Limit, ms | Measured, ms | Ratio |
+|---|---|---|---|
+| Typical request (p50) | 83 | 207 | 2.5 |
+| Slowest 1% (p99) | 193 | 385 | 2.0 |
+
+| Phase of a block, ms after the proposal | Limit for half; for all | Half of the machines | 90% | The last | Long tail |
+|---|---|---|---|---|---|
+| Verified | 20; 75 | 54 | 120 | 164 | 44 |
+| Finalized | 60; 115 | 124 | 180 | 237 | 57 |
+| Executed | 60; 115 | 126 | 182 | 902 | 720 |
+| Certified | 61; 116 | 134 | 191 | 906 | 715 |
+
+| Stage of a request, mean ms | Forwarding | Waiting for a block | Dispersal | Votes | Execution | Checkpoint |
+|---|---|---|---|---|---|---|
+| 3,000 tx/s | 1 | 71 | 65 | 68 | 2 | 9 |
+| 9,000 tx/s | 27 | 98 | 88 | 94 | 10 | 18 |
+| 28,000 tx/s, those with a receipt | 1,920 | 2,174 | 166 | 108 | 86 | 20 |
+
+| Share of a machine's CPU time | Computing | Sending | Waiting for the disk | Idle | Taken by the host |
+|---|---|---|---|---|---|
+| Median validator, 3,000 tx/s | 27% | 8% | 0% | 60% | 3% |
+| Leader | 38% | 15% | 0% | 44% | 3% |
+| Median validator, 12,000 tx/s | 55% | 11% | 0% | 28% | 3% |
+| Leader | 61% | 13% | 0% | 23% | 3% |
+| Median validator, 28,000 tx/s | 53% | 11% | 0% | 31% | 3% |
+| Leader | 64% | 13% | 0% | 7% | 15% |
+
+**The last machines were slower machines.** Three VMs were last in 227 of 250 blocks, and their hosts took 41 to 55% of their CPU time. The others mostly wait, for the next block, for shards and for votes.
+
+### What stands in the way
+
+| Gap | Measurement | What might close it |
+|---|---|---|
+| The peak, and the share of it in an overload | Both are those of the leader's machine. In the overload, one leader lost 15% of its CPU time to its host and gave 7,400 receipts a second, while the voters were 31% idle. Another gave over 9,000. | Choosing leaders by their speed, or a leader that does not execute before it proposes. Neither was tried. |
+| Copies in an overload | The leader receives 234 to 258 Mbit/s, against 113 at 12,000 tx/s, and 520 to 617 in 0.2.0. | Forwarding only what the leader asks for. |
+| Costly leaders | The five led for 2 to 3 s each, against 1.1 s in the simulator. [Only execution reveals](../bugs/transactions/costly-leaders-in-a-row.md#the-delay) a payload's work. | A smaller window at the start of a term. It was not tried. |
+| The number of rules | We meant to delete limiters, and deleted one. Admission and the judgment of a leader gained about a dozen constants, some chosen by simulated cases that flip with the seed. | A redesign in which the leader grants all forwarding. |
+
+## Earlier runs
+
+**77351c8d on 52 machines** reproduced the collapse. At 22,000 tx/s it gave 7,498 receipts a second, against 11,605 at 12,000. Twelve terms ended, half of them for a late transaction. The leader received 461 Mbit/s, against 315 at 12,000, and its execution slowed from 74 to 117 µs for a transaction.
+
+**0b422197 on 150 machines failed**, although it had the claim of saturation and its debt. From 12,000 tx/s on, 24 honest leaders fell, and the network had not recovered 20 s after the overload. The hosts took 15% of the median VM's CPU time, and the healthy p50 / p99 was 284 / 531 ms. It showed causes that no simulation had:
+
+- Slow VMs fell behind and asked for [one snapshot after another](../bugs/history/snapshots-prolong-an-overload.md), which took 15% of a leader's profile.
+- [One stall of a busy leader](../bugs/consensus/stalled-leader-times-out.md) ended its term, and successors that were behind took the backlog only to resign.
+- Blocks without room recorded no claim, so [witnesses still relayed at full speed](../decisions/saturation-debt.md).
+
+**af92319e on one cluster of 52 machines** without AVX-512, whose hosts took almost no CPU time. No leader was replaced in any of the three runs.
+
+| Variant | 3,000 tx/s: p50 / p99, ms | 9,000 tx/s | 12,000 tx/s | Receipts a second at 22,000 | Recovery |
+|---|---|---|---|---|---|
+| As committed | 219 / 366 | 285 / 437 | 343 / 569 | 10,533 | 3.5 s |
+| Speculation does not yield its cores | 217 / 357 | 292 / 477 | 406 / 2,114; 206 failed | 9,474 | 5.5 s |
+| Blocks of 50 ms | 172 / 334 | 7,087 receipts a second | 7,121 receipts a second | 6,680 | 9.5 s |
+
+Yielding gains nothing at 3,000 tx/s, and seems to help near the peak, so it stays. Blocks of 50 ms save 47 and 32 ms, but cost the median validator a quarter more CPU time at 3,000 tx/s, and the peak fell by 40%. That run had another genesis and so another, slower leader, which may explain much of the fall. The default stays at 100 ms.
