@@ -102,3 +102,14 @@ The tables are of a547a49f. The first two are of 25 s at 3,000 tx/s, with the le
 | Blocks of 50 ms | 172 / 334 | 7,087 receipts a second | 7,121 receipts a second | 6,680 | 9.5 s |
 
 Yielding gains nothing at 3,000 tx/s, and seems to help near the peak, so it stays. Blocks of 50 ms save 47 and 32 ms, but cost the median validator a quarter more CPU time at 3,000 tx/s, and the peak fell by 40%. That run had another genesis and so another, slower leader, which may explain much of the fall. The default stays at 100 ms.
+
+## Lying leaders with 16 validators on one machine
+
+These runs are of the code of a547a49f with one later fix of the snapshots' pacer. Two ran at a time, each on 16 cores with its generator and simulator. The host took 6% of the CPU time on average, and at most 24%. **All four failed**, although no promise was broken and no transaction failed.
+
+| Scenario | Seeds | Missed bounds on the p99 |
+|---|---|---|
+| `lying-leaders.toml` | 48202, 48203, 48204 | `costly`: 8,203, 8,133 and 8,879 ms against 4,000. In 0.2.0 it was 9,316. |
+| `failover.toml` | 48201 | 6 of 32 windows: `healthy`, with 527 ms against 450; `deadline-6`, `deadline-7` and the three `costly` ones, with 4,057 to 11,510 ms against 4,000. The generator was up to 2.9 s late in those five. |
+
+Each validator has about one core here, a quarter of what the rates assume, so the costly work of one window takes seconds. The simulator's case with slow cores shows the same. There was no time for two more seeds of `failover.toml`.
