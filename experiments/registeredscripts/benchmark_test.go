@@ -110,8 +110,8 @@ func (c *comparison) openIndexes(spentWindow uint32) {
 	})
 	require.NoError(c, err)
 	c.full, err = scriptindex.Open(scriptindex.Config{
-		ObserveSave: func() {},
-		FileSystem:  vfs.Default, Directory: c.scriptDirectory, SpentWindow: spentWindow, Headers: c.headers, Outputs: c.outputs, LoadBlock: c.loadBlock, Logger: logger,
+		ObserveSave: func() {}, IsDiskFull: func() bool { return false },
+		FileSystem: vfs.Default, Directory: c.scriptDirectory, SpentWindow: spentWindow, Headers: c.headers, Outputs: c.outputs, LoadBlock: c.loadBlock, Logger: logger,
 	})
 	require.NoError(c, err)
 	ctx, cancel := context.WithCancel(context.Background())

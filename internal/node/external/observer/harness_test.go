@@ -85,6 +85,9 @@ func (h *harness) enableValidatorSource() {
 
 func (h *harness) startObserver() {
 	h.nextConfig.Filesystem = h.filesystem
+	if h.nextConfig.GetDiskUsage == nil {
+		h.nextConfig.GetDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: minFreeBytesWithUndoFiles}, nil }
+	}
 	observer, err := Open(h.nextConfig)
 	require.NoError(h.t, err)
 	ctx, cancel := context.WithCancel(h.t.Context())

@@ -56,6 +56,8 @@ type Config struct {
 	ReplayDirectory string
 	// IndexDirectory holds the output index and the script index, which can be recomputed.
 	IndexDirectory string
+	// GetDiskUsage measures the disk of IndexDirectory. Nil selects the operating system.
+	GetDiskUsage func(directory string) (vfs.DiskUsage, error)
 	// IndexCacheBytes is outputindex.Config.MaxCachedBytes.
 	IndexCacheBytes uint64
 	// Peers has the host:port of each external peer. The observer dials no other address.
@@ -146,6 +148,9 @@ func Open(config Config) (*Observer, error) {
 	if config.Filesystem == nil {
 		config.Filesystem = vfs.Default
 	}
+	if config.GetDiskUsage == nil {
+		config.GetDiskUsage = vfs.Default.GetDiskUsage
+	}
 	o := &Observer{
 		config:            config,
 		unindexedBlocks:   lru.NewCache[chainhash.Hash, *rawblock.Block](downloadWindow),
@@ -221,6 +226,7 @@ func (o *Observer) Run(ctx context.Context) error {
 	group.Go(func() error { return o.scripts.Run(ctx) })
 	group.Go(func() error { return o.peers.Run(ctx) })
 	group.Go(func() error { return o.logPeerProblems(ctx) })
+	group.Go(func() error { return o.reclaimDiskSpace(ctx) })
 	for range bodyWorkerCount {
 		group.Go(func() error { return concurrency.ConsumeQueue(ctx, o.deliveries, o.acceptDelivery) })
 	}

@@ -18,6 +18,7 @@ func (o *Observer) openScriptIndex() (*scriptindex.Index, error) {
 		FileSystem: vfs.Default, Directory: filepath.Join(o.config.IndexDirectory, "scripts"),
 		SpentWindow: o.config.SpentWindow, Headers: o.Headers(), Outputs: o.index,
 		LoadBlock: o.loadBlock, RequestBlock: o.requestBody, ExpectsBlock: o.ExpectsPinnedBody, ObserveSave: o.signalEvent, Logger: o.config.Logger,
+		IsDiskFull: o.isDiskFull,
 	})
 }
 

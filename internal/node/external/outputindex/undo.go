@@ -44,6 +44,15 @@ func (c catalog) getUndoLog() *undoLog {
 // SetMinUndoHeight lets the next flush delete the undo files that only a fork below height needs.
 func (x *Index) SetMinUndoHeight(height bitcoin.Height) { x.minUndoHeight.Store(uint32(height)) }
 
+// DeleteOldestUndoFiles frees at least byteCount bytes, if the undo files have that many, and returns the freed number.
+// A fork that needs a deleted file is connected again from genesis.
+func (x *Index) DeleteOldestUndoFiles(byteCount uint64) (uint64, error) {
+	if x.undoStore == nil {
+		return 0, nil
+	}
+	return x.undoStore.DeleteOldestUndoFiles(byteCount)
+}
+
 // advanceFloors returns previous with the floors that executedPin permits. It starts the undo log
 // before a compaction can delete a version that a fork at Config.MinUndoHeight needs.
 func (x *Index) advanceFloors(previous catalog, executedPin *headertree.Node, oldestViewHeight bitcoin.Height) catalog {

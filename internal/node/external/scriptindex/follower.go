@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,27 +17,14 @@ import (
 // maxPacingPause keeps a stalled write from causing an equally long pause.
 const maxPacingPause = 100 * time.Millisecond
 
-// deferralDivisor gives the part of limits.maxFollowedBlocks by which the target may move in one period of a deferral that ends.
-const deferralDivisor = 8
-
-var errBuildObsolete = errors.New("the pin has moved too far during the build")
-
-// deferral delays the next build while the target moves as fast as it did during a build that became obsolete.
-// Such a build would only be followed by another, and keeps replaced tables of the output index on disk.
-type deferral struct {
-	// period is the duration of the obsolete build. target is that at the start of the current period.
-	period time.Duration
-	target *headertree.Node
-	// expiry is nil without a deferral.
-	expiry <-chan time.Time
-}
-
 // follower is the one goroutine that moves the head.
 type follower struct {
 	*Index
 	// merge is the running merge into a file, or nil.
 	merge    *fileMerge
 	deferral deferral
+	// lagStart is nil while the head is at the target, and during a deferral.
+	lagStart *targetSample
 }
 
 func (f *follower) followPins(ctx context.Context) (err error) {
@@ -57,12 +43,8 @@ func (f *follower) followPins(ctx context.Context) (err error) {
 				err = nil
 			}
 		case <-f.deferral.expiry:
-			if countSteps(f.deferral.target, pin) > f.limits.maxFollowedBlocks/deferralDivisor {
-				f.deferBuild(f.deferral.period)
-			} else {
-				f.deferral = deferral{}
-				err = f.moveToTarget(ctx, pin)
-			}
+			f.renewDeferral()
+			err = f.moveToTarget(ctx, pin)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -70,38 +52,59 @@ func (f *follower) followPins(ctx context.Context) (err error) {
 	return err
 }
 
-func (f *follower) deferBuild(period time.Duration) {
-	f.deferral = deferral{period, f.target.Load(), time.After(period)}
-}
-
 // moveToTarget ignores nil, an earlier pin that has a version, one that has left the output index, and every pin during a deferral.
 func (f *follower) moveToTarget(ctx context.Context, pin *headertree.Node) error {
-	if head := f.head.Load(); pin == nil || f.deferral.expiry != nil || head.isUsable() && pin.Height() <= head.getBlock().Height() && f.findVersion(pin) != nil {
+	if head := f.head.Load(); pin == nil || f.deferral.expiry != nil || !f.config.Outputs.HasBlock(pin) ||
+		head.isUsable() && pin.Height() <= head.getBlock().Height() && f.findVersion(pin) != nil {
+		f.lagStart = nil
 		return nil
 	}
+	if f.lagStart == nil {
+		f.lagStart = &targetSample{time.Now(), f.target.Load()}
+	}
+	err := f.moveHead(ctx, pin)
+	if f.needsBuild(err) {
+		err = f.buildAtTarget(ctx, err)
+	}
+	if errors.Is(err, errTargetTooFast) || errors.Is(err, errDiskFull) {
+		return f.deferBuild(err)
+	}
+	if head := f.head.Load(); !head.isUsable() || head.getBlock() == f.target.Load() {
+		f.lagStart = nil
+	}
+	return err
+}
+
+// needsBuild takes the result of moveHead.
+func (f *follower) needsBuild(err error) bool {
+	return f.recordDamage(f.head.Load(), err) || errors.Is(err, errkind.ErrUnavailable)
+}
+
+// buildAtTarget builds at the latest target, which may be far above the pin that the head failed to reach.
+func (f *follower) buildAtTarget(ctx context.Context, reason error) error {
+	if f.countTargetSteps() > f.limits.maxFollowedBlocks {
+		return errTargetTooFast
+	}
+	pin := f.target.Load()
 	exporter, err := f.config.Outputs.NewExporter(pin)
 	if errors.Is(err, errkind.ErrUnavailable) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return f.serveRequest(ctx, versionRequest{pin: pin, exporter: exporter})
+	f.lagStart = &targetSample{time.Now(), pin}
+	return f.buildHead(ctx, versionRequest{pin: pin, exporter: exporter}, reason)
 }
 
 func (f *follower) serveRequest(ctx context.Context, request versionRequest) error {
-	releaseExporter := sync.OnceFunc(request.exporter.Release)
-	defer releaseExporter()
 	err := f.moveHead(ctx, request.pin)
-	if f.recordDamage(f.head.Load(), err) || errors.Is(err, errkind.ErrUnavailable) {
-		startTime := time.Now()
-		if err = f.buildHead(ctx, request, releaseExporter, err); errors.Is(err, errBuildObsolete) {
-			f.config.Logger.Info("deferring the script index until the pin slows down, or a block needs it", "reason", err)
-			f.deferBuild(time.Since(startTime))
-			f.setSavedBlock(nil)
-			return f.directory.saveLayers(nil)
-		}
+	if f.needsBuild(err) {
+		err = f.buildHead(ctx, request, err)
+	} else {
+		request.exporter.Release()
 	}
-	if err == nil && request.result != nil {
+	if err == nil {
+		f.lagStart = nil
 		request.result <- f.head.Load()
 	}
 	return err
@@ -135,30 +138,40 @@ func (f *follower) moveHead(ctx context.Context, pin *headertree.Node) error {
 	return nil
 }
 
-// buildHead replaces the head by one layer with the unspent outputs at request.pin. Unless a query waits for that
-// very pin, it returns errBuildObsolete as soon as the result could not follow the target.
-func (f *follower) buildHead(ctx context.Context, request versionRequest, releaseExporter func(), reason error) error {
-	startTime, pin := time.Now(), request.pin
-	f.config.Logger.Info("building the script index", "pin", pin.Ref(), "reason", reason)
+// discardHead deletes all layers. savedBlock is the pin of the build that follows, or nil.
+func (f *follower) discardHead(savedBlock *headertree.Node) error {
 	f.cancelMerge()
-	f.deferral = deferral{}
-	f.setSavedBlock(pin)
+	f.setSavedBlock(savedBlock)
 	f.head.Store(nil)
 	f.versions.Purge()
 	f.derivedVersions.Purge()
-	if err := f.directory.saveLayers(nil); err != nil {
-		return err
-	}
+	return f.directory.saveLayers(nil)
+}
+
+// buildHead replaces the head by one layer with the unspent outputs at request.pin, and releases request.exporter. Unless a query
+// waits for that very pin, it returns errTargetTooFast as soon as the result could not follow the target, and errDiskFull before a write fails.
+func (f *follower) buildHead(ctx context.Context, request versionRequest, reason error) error {
+	startTime, pin := time.Now(), request.pin
+	f.config.Logger.Info("building the script index", "pin", pin.Ref(), "reason", reason)
+	f.deferral = deferral{}
 	countLag := func() int { return countSteps(pin, cmp.Or(f.target.Load(), pin)) }
 	pause := newPacer(ctx, func() bool { return f.hasWaiter() || countLag() > f.limits.maxFollowedBlocks/deferralDivisor })
+	var runs []layer
 	pace := func() error {
-		if request.result == nil && countLag() > f.limits.maxFollowedBlocks {
-			return errBuildObsolete
+		switch {
+		case request.result != nil:
+		case countLag() > f.limits.maxFollowedBlocks:
+			return errTargetTooFast
+		case len(runs) > 0 && f.config.IsDiskFull(): // Abandoning a build of one run would free nothing of note.
+			return errDiskFull
 		}
 		return pause()
 	}
-	runs, err := f.writeSortedRuns(request.exporter, pace)
-	if releaseExporter(); err != nil {
+	err := f.discardHead(pin)
+	if err == nil {
+		err = f.writeSortedRuns(request.exporter, pace, &runs)
+	}
+	if request.exporter.Release(); err != nil {
 		return err
 	}
 	base := runs[0]
@@ -176,12 +189,12 @@ func (f *follower) buildHead(ctx context.Context, request versionRequest, releas
 	return nil
 }
 
-// writeSortedRuns returns at least one layer.
-func (f *follower) writeSortedRuns(exporter *outputindex.Exporter, pace func() error) (runs []layer, _ error) {
+// writeSortedRuns appends at least one layer to runs.
+func (f *follower) writeSortedRuns(exporter *outputindex.Exporter, pace func() error, runs *[]layer) error {
 	var entries []entry
 	writeRun := func() error {
 		run, err := f.directory.createLayer(pace, func(writer *tableWriter) error { return writeSorted(writer, entries) })
-		runs, entries = append(runs, run), entries[:0]
+		*runs, entries = append(*runs, run), entries[:0]
 		return err
 	}
 	hasher := f.directory.newHasher()
@@ -194,7 +207,7 @@ func (f *follower) writeSortedRuns(exporter *outputindex.Exporter, pace func() e
 	if err == nil {
 		err = writeRun()
 	}
-	return runs, err
+	return err
 }
 
 func (x *Index) hasWaiter() bool { return x.waiterCount.Load() > 0 }

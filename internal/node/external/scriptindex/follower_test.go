@@ -5,9 +5,12 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/bitcoin/rawblock"
 )
 
 func TestResumeHeightIsThatOfTheSavedLayersUnlessABuildIsFaster(t *testing.T) {
@@ -47,4 +50,56 @@ func TestObsoleteBuildIsAbandonedAndRepeatedOnceTheTargetSlowsDown(t *testing.T)
 	h.requireExecutionAnswers(last)
 	require.EqualValues(t, 2, h.buildCount.Load())
 	require.EqualValues(t, 1, h.deferralCount.Load())
+}
+
+// The target moves out of reach while the head waits for a body, which pruning has deleted by then.
+func TestIndexThatLosesTheTargetIsBuiltOnceAtTheLatestPin(t *testing.T) {
+	h := newHarness(t, t.TempDir())
+	h.limits.maxFollowedBlocks = 100
+	first := h.minePayments(h.chain.Genesis, 5)
+	second := h.chain.MineEmptyBlocks(first, 5)
+	last := h.chain.MineEmptyBlocks(second, 101)
+	secondPin, lastPin := h.connectChain(second), h.connectChain(last)
+	h.config.Outputs.WaitForFlush() // The changes of the first blocks have left memory.
+	h.config.LoadBlock = func(hash chainhash.Hash) (*rawblock.Block, error) {
+		if hash == second.Ancestor(first.Ref.Height+1).Ref.Hash {
+			h.prunedHeight.Store(uint32(second.Ref.Height))
+			h.index.FollowPin(lastPin)
+		}
+		return h.loadBlock(hash)
+	}
+	h.config.SpentWindow = 1 // The spender tables then read no body between the pins.
+	h.startIndex()
+	_, err := h.getExecutionView(first).GetBalance([32]byte{}, 1)
+	require.NoError(t, err)
+
+	h.index.FollowPin(secondPin)
+	require.Eventually(t, func() bool { return h.index.GetHeight() == lastPin.Height() }, testTimeout, testPollInterval)
+	require.EqualValues(t, 2, h.buildCount.Load(), "no build starts at the pin that the head failed to reach")
+	require.EqualValues(t, 1, h.deferralCount.Load())
+}
+
+func TestBackgroundBuildYieldsToAFullDiskAndResumes(t *testing.T) {
+	h := newHarness(t, t.TempDir())
+	h.limits.sortedRunLength = 2
+	tip := h.minePayments(h.chain.Genesis, 10)
+	pin := h.connectChain(tip)
+	h.isDiskFull.Store(true)
+	h.startIndex()
+	h.index.FollowPin(pin)
+	require.Eventually(t, func() bool { return h.deferralCount.Load() >= 2 }, testTimeout, testPollInterval)
+	require.Zero(t, h.index.GetHeight())
+
+	h.isDiskFull.Store(false)
+	require.Eventually(t, func() bool { return h.index.GetHeight() == pin.Height() }, testTimeout, testPollInterval)
+	h.requireExecutionAnswers(tip)
+}
+
+func TestBuildThatABlockAwaitsUsesTheReservedDiskSpace(t *testing.T) {
+	h := newHarness(t, t.TempDir())
+	h.limits.sortedRunLength = 2
+	h.isDiskFull.Store(true)
+	h.startIndex()
+	h.requireExecutionAnswers(h.minePayments(h.chain.Genesis, 10))
+	require.Zero(t, h.deferralCount.Load())
 }

@@ -50,6 +50,7 @@ type harness struct {
 	stopIndex    func()
 	// lacksBodies makes every body unavailable until a request for one.
 	lacksBodies               atomic.Bool
+	isDiskFull                atomic.Bool
 	buildCount, deferralCount atomic.Int32
 	// prunedHeight is the height up to which no body is available or expected. loadCount counts the requests for bodies.
 	prunedHeight, loadCount atomic.Uint32
@@ -69,6 +70,7 @@ func newHarness(t testingT, outputDirectory string) *harness {
 		LoadBlock: h.loadBlock, RequestBlock: func(*headertree.Node) { h.lacksBodies.Store(false) },
 		ExpectsBlock: func(height bitcoin.Height) bool { return uint32(height) > h.prunedHeight.Load() },
 		ObserveSave:  func() {},
+		IsDiskFull:   h.isDiskFull.Load,
 		Logger:       slog.New(buildCounter{slog.DiscardHandler, &h.buildCount, &h.deferralCount}),
 	}
 	t.Cleanup(func() {

@@ -51,6 +51,8 @@ type Config struct {
 	RequestBlock func(*headertree.Node)
 	// ExpectsBlock reports whether a missing body at a height is one that the node will download.
 	ExpectsBlock func(bitcoin.Height) bool
+	// IsDiskFull reports whether the disk of Directory has too little free space for background work.
+	IsDiskFull func() bool
 	// ObserveSave is called when the result of FindResumeHeight may have risen. It does not block.
 	ObserveSave func()
 	Logger      *slog.Logger
@@ -81,7 +83,7 @@ type Index struct {
 	stopped chan struct{}
 }
 
-// versionRequest asks the follower for the version at pin. The follower releases exporter, and sends one result unless that channel is nil.
+// versionRequest asks the follower for the version at pin. The follower releases exporter, and sends one result. A background build has no result.
 type versionRequest struct {
 	pin      *headertree.Node
 	exporter *outputindex.Exporter

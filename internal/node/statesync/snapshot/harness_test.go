@@ -22,6 +22,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
@@ -87,7 +88,7 @@ func (h *harness) buildConfig(index int, stores statesynctest.Stores) Config {
 
 func (h *harness) newServer(index int, stores statesynctest.Stores) *Server {
 	s := newServer(h.buildConfig(index, stores))
-	s.getDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: minFreeBytes}, nil }
+	s.getDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: durablefs.ReservedBytes}, nil }
 	h.t.Cleanup(func() { require.NoError(h.t, s.dropSnapshots(matchAnySnapshot)) })
 	return s
 }

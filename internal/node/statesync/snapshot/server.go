@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -33,9 +34,7 @@ const (
 
 	// leaseDuration is the time for which a snapshot is held after a peer last asked for it. It covers a reboot of that peer.
 	leaseDuration = 10 * time.Minute
-	// No snapshot is held while the disk has less than minFreeBytes. That exceeds what a disk of 2 GB/s
-	// takes in one expiryInterval, plus the index merges in progress.
-	minFreeBytes   = 1 << 30
+	// expiryInterval also separates two checks of the free disk space.
 	expiryInterval = 250 * time.Millisecond
 )
 
@@ -172,8 +171,8 @@ func (s *Server) isUnleased(held *heldSnapshot) bool {
 func (s *Server) checkFreeSpace() error {
 	directory := filepath.Dir(s.config.Directory)
 	usage, err := s.getDiskUsage(directory)
-	if err == nil && usage.AvailBytes < minFreeBytes {
-		return errkind.Unavailablef("the disk of %s has %d free bytes, expected at least %d", directory, usage.AvailBytes, minFreeBytes)
+	if err == nil && usage.AvailBytes < durablefs.ReservedBytes {
+		return errkind.Unavailablef("the disk of %s has %d free bytes, expected at least %d", directory, usage.AvailBytes, durablefs.ReservedBytes)
 	}
 	return err
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/external/outputindex/recordstore"
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
+	"github.com/pinchain/pinchain/internal/platform/durablefs"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -76,7 +77,7 @@ func TestOneValidatorExhaustsOnlyItsOwnQuotas(t *testing.T) {
 
 func TestNoSnapshotIsHeldOnAnAlmostFullDisk(t *testing.T) {
 	runWithIndex(t, 1, func(t *testing.T, h *harness) {
-		s, freeBytes := h.servers[0], uint64(minFreeBytes)
+		s, freeBytes := h.servers[0], uint64(durablefs.ReservedBytes)
 		s.getDiskUsage = func(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{AvailBytes: freeBytes}, nil }
 		h.ExtendSource(Interval)
 		requestBuild(t, s, 1, KindIndex, Interval)

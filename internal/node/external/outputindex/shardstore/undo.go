@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -125,24 +126,54 @@ func decodeUndoFile(number uint32, content []byte) (UndoHeader, []recordstore.Ve
 	return header, versions, nil
 }
 
+// listUndoFiles returns their numbers in ascending order.
+func (s *Store) listUndoFiles() (numbers []uint32) {
+	// A missing or unreadable file matters only to a deep reorg, which reports it.
+	names, _ := s.directory.FileSystem.List(s.directory.getPath(undoDirectoryName))
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, undoNameFormat, &number); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// DeleteOldestUndoFiles deletes files until it has freed byteCount bytes or none is left, and returns the freed number.
+// It may run concurrently with every other method.
+func (s *Store) DeleteOldestUndoFiles(byteCount uint64) (deletedBytes uint64, _ error) {
+	for _, number := range s.listUndoFiles() {
+		if deletedBytes >= byteCount {
+			break
+		}
+		path := s.directory.getUndoPath(number)
+		info, err := s.directory.FileSystem.Stat(path)
+		if err == nil {
+			deletedBytes += uint64(info.Size())
+			err = s.directory.FileSystem.Remove(path)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return deletedBytes, err
+		}
+	}
+	return deletedBytes, nil
+}
+
 // TrimUndoFiles deletes the oldest files, as long as a later one of the first fileCount has a FloorHeight
 // up to floorHeight. A reader that descends to floorHeight stops at that one.
 func (s *Store) TrimUndoFiles(fileCount uint32, floorHeight bitcoin.Height) error {
-	// A missing or unreadable file matters only to a deep reorg, which reports it.
-	names, _ := s.directory.FileSystem.List(s.directory.getPath(undoDirectoryName))
-	slices.Sort(names)
 	var olderPaths []string
-	for _, name := range names {
-		var number uint32
-		if _, err := fmt.Sscanf(name, undoNameFormat, &number); err != nil || number >= fileCount {
-			continue
+	for _, number := range s.listUndoFiles() {
+		if number >= fileCount {
+			break
 		}
 		header, _, readErr := s.ReadUndoFile(number)
 		if header.FloorHeight > floorHeight {
 			break
 		}
 		for ; readErr == nil && len(olderPaths) > 0; olderPaths = olderPaths[1:] {
-			if err := s.directory.FileSystem.Remove(olderPaths[0]); err != nil {
+			if err := s.directory.FileSystem.Remove(olderPaths[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
