@@ -7,3 +7,5 @@ With 0.2.0, `scenarios/catchup-full.toml` halted before either validator returne
 
 One machine cannot answer that. Seven validators need about 150 GB of disk, and each needs its own page cache of 16 GiB.
 The smallest cluster has 7 validators of 4 cores, two generators and a coordinator. A second such group runs the same return with the 20,000 blocks mined before the start, which separates the cost of the return from that of following 30 external blocks a second.
+
+A third group asks what changes when nearly every block has a contract's query by address, so that execution needs the script index at each pin.

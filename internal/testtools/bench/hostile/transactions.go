@@ -5,12 +5,16 @@ package hostile
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"encoding/binary"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
 )
 
 // TransactionKind names the cost that a transaction maximizes.
@@ -24,13 +28,16 @@ const (
 	UnusedGas TransactionKind = "unused_gas"
 	// LargeLogs logs 2 MB, or 1/2 to 1/32 of that, so that some succeed at any price of a byte.
 	LargeLogs TransactionKind = "large_logs"
+	// AddressQueries asks for the balance of another script each time, so that its block needs the script index at its pin.
+	AddressQueries TransactionKind = "address_queries"
 )
 
 // TransactionKinds lists every TransactionKind.
-var TransactionKinds = []TransactionKind{CostlyCode, UnusedGas, LargeLogs}
+var TransactionKinds = []TransactionKind{CostlyCode, UnusedGas, LargeLogs, AddressQueries}
 
 const (
-	unusedGasLimit = 15_000_000
+	unusedGasLimit       = 15_000_000
+	addressQueryGasLimit = 100_000
 	// maxLogCount repetitions of logCode fit the gas limit of a transaction.
 	maxLogCount  = 61
 	logSizeCount = 6
@@ -46,10 +53,14 @@ var (
 
 // GetGasLimit returns the gas that a transaction of kind k declares.
 func (k TransactionKind) GetGasLimit() uint64 {
-	if k == UnusedGas {
+	switch k {
+	case UnusedGas:
 		return unusedGasLimit
+	case AddressQueries:
+		return addressQueryGasLimit
+	default:
+		return params.MaxTxGas
 	}
-	return params.MaxTxGas
 }
 
 // Wallet signs transactions. Its fees are in wei.
@@ -72,6 +83,9 @@ func (w Wallet) SignTransaction(kind TransactionKind, nonce uint64) []byte {
 		fields.To = new(w.GetAddress())
 	case LargeLogs:
 		fields.Data = bytes.Repeat(logCode, maxLogCount>>(nonce%logSizeCount))
+	case AddressQueries:
+		scriptHash := crypto.Keccak256Hash(binary.BigEndian.AppendUint64(w.GetAddress().Bytes(), nonce))
+		fields.To, fields.Data = new(system.Address), contracts.NewIExternalChain().PackGetBalance(scriptHash, 1)
 	}
 	encoding, _ := types.MustSignNewTx(w.Key, w.Signer, fields).MarshalBinary() // It fails only for a negative fee.
 	return encoding
