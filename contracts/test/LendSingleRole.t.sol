@@ -117,8 +117,9 @@ contract LendSingleRoleTest is LendEnvironment {
         bytes memory attachedInput = abi.encodeCall(administration.pause, ());
         bytes memory otherInput = abi.encodeCall(lend.upgradeToAndCall, (implementation, attachedInput));
         require(!_callLend(OPERATOR, otherInput), "upgrade: it ran a call that was not scheduled");
-        otherInput = abi.encodeCall(administration.authorizeCall, (administration.UPGRADER_ROLE(), keccak256(input)));
+        otherInput = abi.encodeCall(administration.authorizeCall, (OPERATOR, administration.UPGRADER_ROLE(), keccak256(input)));
         require(!_callLend(FEEDER, otherInput), "upgrade: no role");
+        require(!_callLend(OPERATOR, otherInput), "upgrade: a direct call consumed the operation");
         _requireSuccess(OPERATOR, input);
     }
 

@@ -137,7 +137,12 @@ func (c *Client) TransferTokens(ctx context.Context, recipient common.Address, a
 }
 
 func (c *Client) sendToLend(ctx context.Context, input []byte) (*types.Receipt, error) {
-	receipt, err := c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: input})
+	return c.sendOrSchedule(ctx, input, nil)
+}
+
+// sendOrSchedule schedules the call if the timelock delays it. It then sends none of valueWei, which may be nil.
+func (c *Client) sendOrSchedule(ctx context.Context, input []byte, valueWei *big.Int) (*types.Receipt, error) {
+	receipt, err := c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: input, Value: valueWei})
 	if IsRevert(err, "OperationNotScheduled") {
 		return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackScheduleOperation(input)})
 	}

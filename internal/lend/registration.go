@@ -28,9 +28,19 @@ func FormatWei(wei *big.Int) string { return FormatDecimal(wei, NativeDecimals) 
 // ListRegisteredAccounts returns the accounts from startIndex on. The last page is shorter than RegistrationPageLength.
 // A contract below version 4 has none.
 func (r *Reader) ListRegisteredAccounts(ctx context.Context, startIndex int) ([]common.Address, error) {
-	input := lendBinding.PackListRegisteredAccounts(big.NewInt(int64(startIndex)), big.NewInt(RegistrationPageLength))
-	return readAddedView(ctx, r, input, func(output []byte) ([]common.Address, error) {
-		accounts, err := lendBinding.UnpackListRegisteredAccounts(output)
+	return r.listAccounts(ctx, lendBinding.PackListRegisteredAccounts, lendBinding.UnpackListRegisteredAccounts, startIndex)
+}
+
+// ListCreditedAccounts is ListRegisteredAccounts for the accounts of the loan book. A contract below SingleKeySafeVersion lists none.
+func (r *Reader) ListCreditedAccounts(ctx context.Context, startIndex int) ([]common.Address, error) {
+	return r.listAccounts(ctx, lendBinding.PackListCreditedAccounts, lendBinding.UnpackListCreditedAccounts, startIndex)
+}
+
+func (r *Reader) listAccounts(
+	ctx context.Context, pack func(startIndex, maxCount *big.Int) []byte, unpack func([]byte) ([]common.Address, error), startIndex int,
+) ([]common.Address, error) {
+	return readAddedView(ctx, r, pack(big.NewInt(int64(startIndex)), big.NewInt(RegistrationPageLength)), func(output []byte) ([]common.Address, error) {
+		accounts, err := unpack(output)
 		if len(accounts) > RegistrationPageLength {
 			return nil, errOversizedPage
 		}
@@ -74,12 +84,12 @@ func (c *Client) ClaimFirstDeposit(ctx context.Context, account common.Address, 
 	return c.sendToLend(ctx, input)
 }
 
-// ConfigureGasGrants replaces the terms of the gas grants, and adds addedWei to their budget.
+// ConfigureGasGrants replaces the terms of the gas grants, and adds addedWei to their budget. Terms that relax a limit wait for the timelock.
 func (c *Client) ConfigureGasGrants(ctx context.Context, terms contracts.GasGrantTerms, addedWei *big.Int) (*types.Receipt, error) {
 	if err := c.CheckVersion4(ctx); err != nil {
 		return nil, err
 	}
-	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackUpdateGasGrantTerms(terms), Value: addedWei})
+	return c.sendOrSchedule(ctx, lendBinding.PackUpdateGasGrantTerms(terms), addedWei)
 }
 
 // UpdateGasGrants is ConfigureGasGrants with the result of edit for the current terms, which it reads from a verified
@@ -95,10 +105,10 @@ func (c *Client) UpdateGasGrants(ctx context.Context, edit func(*contracts.GasGr
 	if version < SingleKeySafeVersion {
 		return c.ConfigureGasGrants(ctx, grants.Terms, addedWei)
 	}
-	return c.sendOrPropose(ctx, Call{To: &c.Deployment.Lend, Data: lendBinding.PackReplaceGasGrantTerms(expectedHash, grants.Terms), Value: addedWei})
+	return c.sendOrSchedule(ctx, lendBinding.PackReplaceGasGrantTerms(expectedHash, grants.Terms), addedWei)
 }
 
-// WithdrawGasBudget returns wei of the budget of the gas grants to the caller.
+// WithdrawGasBudget returns wei of the budget of the gas grants to the caller. It waits for the timelock.
 func (c *Client) WithdrawGasBudget(ctx context.Context, wei *big.Int) (*types.Receipt, error) {
 	return c.sendToVersion4(ctx, lendBinding.PackWithdrawGasBudget(c.getCaller(), wei))
 }

@@ -93,6 +93,20 @@ func TestGasGrantsStopAtTheDailyCountAndAtTheBudget(t *testing.T) {
 	f.requireRevert("GasGrantsExhausted")(f.sponsorNewDeposit(common.Address{0xa4}, coin))
 }
 
+func TestOnlyRelaxedGasGrantsWaitForTheTimelockAndAreFundedOnce(t *testing.T) {
+	f, ctx := newGrantFixture(t), t.Context()
+	f.requireSuccess(f.operator.SetTimelock(ctx, uint32(timelockDelay/time.Second)))
+	setDailyCount := func(count uint32) (*types.Receipt, error) {
+		return f.operator.UpdateGasGrants(ctx, func(terms *contracts.GasGrantTerms) { terms.MaxDailyCount = count }, big.NewInt(grantWei))
+	}
+	f.requireExecuted(setDailyCount(2))
+	f.requireExecuted(setDailyCount(1))
+	f.executeAfterDelay(func() (*types.Receipt, error) { return setDailyCount(2) })
+	f.requireNativeBalance(6*grantWei, f.deployment.Lend)
+	f.executeAfterDelay(func() (*types.Receipt, error) { return f.operator.WithdrawGasBudget(ctx, big.NewInt(6*grantWei)) })
+	f.requireNativeBalance(0, f.deployment.Lend)
+}
+
 func TestRegisteredAccountsSpanPages(t *testing.T) {
 	f := newFixture(t)
 	var expected []common.Address

@@ -149,6 +149,28 @@ func TestStolenAdminTreasurerAndUpgraderChangesNothingAndIsRemovedAtOnce(t *test
 	f.requireNoPower(adminIndex)
 }
 
+func TestStolenTreasurerTakesNothingFromTheBudgetOfTheGasGrants(t *testing.T) {
+	const budgetWei = 100 * grantWei
+	f, ctx := newRolesFixture(t), t.Context()
+	thief := f.admin
+	f.requireExecuted(thief.ConfigureGasGrants(ctx, contracts.GasGrantTerms{GrantWei: big.NewInt(grantWei), MinCollateralValue: coin, MaxDailyCount: 2}, big.NewInt(budgetWei)))
+	f.requireScheduled(thief.WithdrawGasBudget(ctx, big.NewInt(budgetWei)))
+	for _, relaxLimit := range []func(*contracts.GasGrantTerms){
+		func(terms *contracts.GasGrantTerms) { terms.GrantWei = big.NewInt(budgetWei) },
+		func(terms *contracts.GasGrantTerms) { terms.MaxDailyCount++ },
+		func(terms *contracts.GasGrantTerms) { terms.MinCollateralValue-- },
+	} {
+		f.requireScheduled(thief.UpdateGasGrants(ctx, relaxLimit, nil))
+	}
+	f.requireScheduled(thief.ConfigureGasGrants(ctx, contracts.GasGrantTerms{GrantWei: big.NewInt(budgetWei), MinCollateralValue: coin, MaxDailyCount: 1}, nil))
+	f.requireSuccess(f.sponsorNewDeposit(common.Address{0xa1}, coin))
+
+	f.requireExecuted(f.secondAdmin.RevokeRole(ctx, lend.RoleTreasurer, thief.Address()))
+	f.AdvanceTime(timelockDelay)
+	f.requireRevert("AccessControlUnauthorizedAccount")(thief.WithdrawGasBudget(ctx, common.Big1))
+	f.requireNativeBalance(budgetWei-grantWei, f.deployment.Lend)
+}
+
 func TestStolenAdminThatRemovesTheGuardianWaitsASecondDelay(t *testing.T) {
 	f, ctx := newRolesFixture(t), t.Context()
 	grant := func() (*types.Receipt, error) {

@@ -10,7 +10,6 @@ import {LendCollateral} from "./LendCollateral.sol";
 import {LendDeposits} from "./LendDeposits.sol";
 import {LendModule} from "./LendModule.sol";
 import {LendRegistration} from "./LendRegistration.sol";
-import {LendTimelock} from "./LendTimelock.sol";
 import {LendTreasury} from "./LendTreasury.sol";
 import {DebtStatus, DepositState, DepositView, GasGrantTerms, MIN_RELEASE_VALUE, PositionView} from "./LendTypes.sol";
 
@@ -177,7 +176,7 @@ contract DolmenLend is LendDeposits, LendAudits, LendModule, UUPSUpgradeable {
     }
 
     function _authorizeUpgrade(address) internal override {
-        _delegateToNextModule(abi.encodeCall(LendTimelock.authorizeCall, (keccak256("UPGRADER_ROLE"), keccak256(msg.data))));
+        _authorizeCall(keccak256("UPGRADER_ROLE"));
     }
 
     /// @dev So that nobody can hold deposits with a pause until a scheduled operation is ready.

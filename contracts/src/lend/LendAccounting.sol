@@ -2,11 +2,9 @@
 pragma solidity ^0.8.28;
 
 import {IERC20} from "@openzeppelin/contracts/token/ERC20/IERC20.sol";
-import {Address} from "@openzeppelin/contracts/utils/Address.sol";
 import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
 
 import {LendCoverage} from "./LendCoverage.sol";
-import {LendTimelock} from "./LendTimelock.sol";
 import {BPS_SCALE, DebtStatus, VaultTerms, VaultView} from "./LendTypes.sol";
 
 /// @notice What Dolmen Lend needs from `LendVault`.
@@ -30,7 +28,7 @@ abstract contract LendAccounting is LendCoverage {
 
     /// @dev The modifier of that name in `LendTimelock`, which is in an earlier module.
     modifier timelocked(bytes32 role) {
-        Address.functionDelegateCall(address(this), abi.encodeCall(LendTimelock.authorizeCall, (role, keccak256(msg.data))));
+        _authorizeCall(role);
         _;
     }
 

@@ -100,7 +100,7 @@ contract LendAdministration is LendPrices, LendModule {
     /// @notice An output that pays an address of a retired key can be released, but not claimed. The newest key cannot
     /// be retired. Only the return of a retired key waits for the timelock.
     function setKeyRetired(uint8 keyVersion, bool retired) external onlyRole(DEFAULT_ADMIN_ROLE) {
-        if (!retired) _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
+        if (!retired) _consumeOperation(msg.sender, DEFAULT_ADMIN_ROLE, keccak256(msg.data));
         require(keyVersion < _getKeyVersion(), InvalidParameter("keyVersion"));
         _isKeyRetired[keyVersion] = retired;
         emit KeyRetirementUpdated(keyVersion, retired);

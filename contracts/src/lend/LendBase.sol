@@ -10,6 +10,11 @@ import {EXTERNAL_CHAIN} from "../IExternalChain.sol";
 import {DepositKeys} from "./DepositKeys.sol";
 import {LendStorage} from "./LendStorage.sol";
 
+/// @notice What the other modules need from `LendTimelock`.
+interface ILendTimelock {
+    function authorizeCall(address sender, bytes32 role, bytes32 inputHash) external;
+}
+
 /// @notice What all modules use.
 /// @dev A base that several modules inherit has only internal functions, because each would hold a copy of an external one.
 abstract contract LendBase is LendStorage, PausableUpgradeable {
@@ -40,6 +45,12 @@ abstract contract LendBase is LendStorage, PausableUpgradeable {
     /// @custom:oz-upgrades-unsafe-allow constructor
     constructor() {
         _disableInitializers();
+    }
+
+    /// @dev `timelocked` for the modules other than `LendAdministration`. A delegate call would pass on `msg.value`,
+    /// which the fallback functions refuse.
+    function _authorizeCall(bytes32 role) internal {
+        ILendTimelock(address(this)).authorizeCall(msg.sender, role, keccak256(msg.data));
     }
 
     function _addAccount(address account) internal {

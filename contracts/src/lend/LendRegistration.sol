@@ -12,6 +12,8 @@ import {GasGrantsView, GasGrantTerms, Registration} from "./LendTypes.sol";
 /// @dev A new account cannot send a transaction, so anyone may call these functions for it. Addresses are free, but a
 /// grant needs a confirmed deposit of its own, whose return costs an external fee.
 abstract contract LendRegistration is LendRecords {
+    bytes32 private constant TREASURER_ROLE = keccak256("TREASURER_ROLE");
+
     event AccountRegistered(address indexed account);
     /// @param grantWei 0 if the code of the account refused the transfer.
     event GasGranted(address indexed account, uint256 grantWei);
@@ -50,8 +52,10 @@ abstract contract LendRegistration is LendRecords {
     }
 
     /// @notice Replaces the terms, and adds the value of the call to the budget, which is the contract's native balance.
-    function updateGasGrantTerms(GasGrantTerms calldata terms) public payable onlyHolder(keccak256("TREASURER_ROLE")) {
+    /// Terms that relax a limit wait for the timelock, because one grant could then take the whole budget.
+    function updateGasGrantTerms(GasGrantTerms calldata terms) public payable onlyHolder(TREASURER_ROLE) {
         require(terms.minCollateralValue != 0, InvalidParameter("minCollateralValue"));
+        if (_relaxesLimit(terms)) _authorizeCall(TREASURER_ROLE);
         _gasGrantTerms = terms;
         emit GasGrantsConfigured(terms.grantWei, terms.minCollateralValue, terms.maxDailyCount, msg.value);
     }
@@ -63,7 +67,9 @@ abstract contract LendRegistration is LendRecords {
         updateGasGrantTerms(terms);
     }
 
-    function withdrawGasBudget(address payable recipient, uint256 withdrawnWei) external onlyHolder(keccak256("TREASURER_ROLE")) {
+    /// @notice It waits for the timelock.
+    function withdrawGasBudget(address payable recipient, uint256 withdrawnWei) external {
+        _authorizeCall(TREASURER_ROLE);
         emit GasBudgetWithdrawn(recipient, withdrawnWei);
         Address.sendValue(recipient, withdrawnWei);
     }
@@ -78,8 +84,12 @@ abstract contract LendRegistration is LendRecords {
 
     /// @notice Up to `maxCount` accounts from `startIndex` on, in the order of their registration.
     function listRegisteredAccounts(uint256 startIndex, uint256 maxCount) external view returns (address[] memory accounts) {
-        accounts = new address[](Math.min(maxCount, Math.saturatingSub(_registeredAccounts.length, startIndex)));
-        for (uint256 index; index < accounts.length; ++index) accounts[index] = _registeredAccounts[startIndex + index];
+        return _copyPage(_registeredAccounts, startIndex, maxCount);
+    }
+
+    /// @notice The accounts that `listPositions` returns for the same arguments, without the cost of their positions.
+    function listCreditedAccounts(uint256 startIndex, uint256 maxCount) external view returns (address[] memory accounts) {
+        return _copyPage(_accounts, startIndex, maxCount);
     }
 
     function _registerAccount(address account) private {
@@ -88,6 +98,25 @@ abstract contract LendRegistration is LendRecords {
         _registrations[account].isRegistered = true;
         _registeredAccounts.push(account);
         emit AccountRegistered(account);
+    }
+
+    function _copyPage(
+        address[] storage list,
+        uint256 startIndex,
+        uint256 maxCount
+    ) private view returns (address[] memory page) {
+        page = new address[](Math.min(maxCount, Math.saturatingSub(list.length, startIndex)));
+        for (uint256 index; index < page.length; ++index) page[index] = list[startIndex + index];
+    }
+
+    /// @dev False for the first terms, before which there is no budget.
+    function _relaxesLimit(GasGrantTerms calldata terms) private view returns (bool) {
+        GasGrantTerms memory current = _gasGrantTerms;
+        if (current.minCollateralValue == 0) return false;
+        return
+            terms.grantWei > current.grantWei ||
+            terms.maxDailyCount > current.maxDailyCount ||
+            terms.minCollateralValue < current.minCollateralValue;
     }
 
     function _countRemainingGrants() private view returns (uint256) {

@@ -4,6 +4,7 @@ pragma solidity ^0.8.28;
 import {AccessControlUpgradeable} from "@openzeppelin/contracts-upgradeable/access/AccessControlUpgradeable.sol";
 import {EnumerableSet} from "@openzeppelin/contracts/utils/structs/EnumerableSet.sol";
 
+import {ILendTimelock} from "./LendBase.sol";
 import {LendDebt} from "./LendDebt.sol";
 import {Operation} from "./LendTypes.sol";
 
@@ -12,7 +13,7 @@ import {Operation} from "./LendTypes.sol";
 /// It needs the role at both times, so a revocation disables its operations.
 /// A *protected* role is one whose removal is a gain of power for the remaining admins. Revoking it needs the delay or
 /// a second account, and its holder can neither cancel that nor keep it from being scheduled.
-abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
+abstract contract LendTimelock is LendDebt, AccessControlUpgradeable, ILendTimelock {
     using EnumerableSet for EnumerableSet.Bytes32Set;
 
     bytes32 public constant PRICE_FEED_ROLE = keccak256("PRICE_FEED_ROLE");
@@ -43,7 +44,7 @@ abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
     error OwnRevocation();
 
     modifier timelocked(bytes32 role) {
-        _consumeOperation(role, keccak256(msg.data));
+        _consumeOperation(msg.sender, role, keccak256(msg.data));
         _;
     }
 
@@ -84,9 +85,10 @@ abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
         if (isLonger) _restartDelays();
     }
 
-    /// @notice The check of a timelocked call in another module. A direct call only cancels the caller's operation.
-    function authorizeCall(bytes32 role, bytes32 inputHash) external {
-        _consumeOperation(role, inputHash);
+    /// @notice The check of a timelocked call by `sender` in another module. Only this contract may call it.
+    function authorizeCall(address sender, bytes32 role, bytes32 inputHash) external {
+        require(msg.sender == address(this), AccessControlUnauthorizedAccount(msg.sender, role));
+        _consumeOperation(sender, role, inputHash);
     }
 
     function getTimelock() external view returns (uint32 delay) {
@@ -110,7 +112,7 @@ abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
         if (account == msg.sender || !_isProtected(role, account)) {
             _checkRole(DEFAULT_ADMIN_ROLE);
         } else if (!_confirmRevocation(account)) {
-            _consumeOperation(DEFAULT_ADMIN_ROLE, keccak256(msg.data));
+            _consumeOperation(msg.sender, DEFAULT_ADMIN_ROLE, keccak256(msg.data));
             _restartDelays();
         }
         _revokeRole(role, account);
@@ -148,11 +150,11 @@ abstract contract LendTimelock is LendDebt, AccessControlUpgradeable {
         }
     }
 
-    /// @dev Reverts unless the caller has `role`, and the timelock is disabled or the call with `inputHash` is ready.
-    function _consumeOperation(bytes32 role, bytes32 inputHash) internal {
-        _checkRole(role);
+    /// @dev Reverts unless `sender` has `role`, and the timelock is disabled or the call with `inputHash` is ready.
+    function _consumeOperation(address sender, bytes32 role, bytes32 inputHash) internal {
+        _checkRole(role, sender);
         if (_timelockDelay == 0) return;
-        bytes32 operationId = _computeOperationId(msg.sender, inputHash);
+        bytes32 operationId = _computeOperationId(sender, inputHash);
         Operation storage operation = _operations[operationId];
         require(!_isExpired(operation), OperationNotScheduled(operationId));
         if (block.timestamp < operation.readyAt) revert OperationNotReady(operationId, operation.readyAt - block.timestamp);

@@ -8,7 +8,7 @@
 
 **Fix.** The contract owns the token, and `mintTokens` needs the treasurer and the timelock. `lend upgrade` transfers the token of an existing deployment, or refuses until its owner has. `deploy --mint` gives the liquidator its first tokens.
 
-**Elsewhere.** `withdrawPool` emptied the pool at once, and now waits too. The budget of the gas grants stays immediate: it is the operator's own, and the terms of a grant could drain it anyway.
+**Elsewhere.** `withdrawPool` emptied the pool at once, and now waits too. The budget of the gas grants [followed later](treasurer-takes-gas-budget.md).
 
 **Cost.** Minting and withdrawing take a delay, 48 hours by default.
 
