@@ -3,7 +3,8 @@
 // Invariants:
 //   - A request names only a receipt and a payout. The signed transaction comes from the contract's event in that receipt.
 //   - That receipt is verified, and its block is superfinal by the signer's own scan of the external chain.
-//   - A payment that is mined in that scan is refused, so repeating old payouts cannot exhaust the daily limit.
+//   - A payment that is mined in that scan is refused, and so is one that can never be mined according to every node that
+//     answers. So requests for old payouts cannot exhaust the daily limit.
 //   - The charge against the daily limit is on disk before the key store is asked.
 package signer
 
@@ -56,8 +57,8 @@ var errNotAnnounced = errors.New("announces no payment")
 
 // Node is the part of *client.Client that the signer uses.
 type Node interface {
+	lend.Node
 	verify.HeaderSource
-	GetVerifiedReceipt(ctx context.Context, transactionHash common.Hash) (*types.Receipt, error)
 	Close()
 }
 
@@ -272,6 +273,9 @@ func (s *Service) SignPayment(ctx context.Context, request Request) (signature [
 	}
 	if signature, isSigned := s.signatures.Get(payments[index].Transaction.TxHash()); isSigned {
 		return signature, nil
+	}
+	if err := s.checkDepositUnspent(ctx, payments[index]); err != nil {
+		return nil, err
 	}
 	err = s.runLocked(ctx, func() (err error) {
 		signature, err = s.signPayment(context.WithoutCancel(ctx), payments[index])

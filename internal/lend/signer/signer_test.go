@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/big"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,10 +19,12 @@ import (
 
 	"github.com/btcsuite/btcd/psbt/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/audit/verify"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/chainreader/readertest"
@@ -30,7 +33,6 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/keystore"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/lend/spending"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 const coin = 100_000_000
@@ -218,17 +220,38 @@ func TestPaymentOfASpentDepositIsRefusedWithoutACharge(t *testing.T) {
 	require.NoError(t, f.requestSignature(payment))
 }
 
-// The spend index has only transactions with the form of a payment.
-func TestPaymentOfAStolenDepositIsRefused(t *testing.T) {
+func TestPaymentOfAStolenOrOrphanedDepositIsRefusedWithoutACharge(t *testing.T) {
+	f := newFixture(t)
+	stolen, forkPoint := f.releaseDeposit(f.operator), f.Pin
+	orphaned := f.releaseDeposit(f.operator)
+	theft := stolen.Transaction.Copy()
+	theft.TxOut = theft.TxOut[:1]
+	f.MineBranch(forkPoint, lend.MinConfirmations+1, theft)
+	f.anchorHead()
+	require.ErrorIs(t, f.requestSignature(stolen), errDepositSpent)
+	require.ErrorIs(t, f.requestSignature(orphaned), errDepositSpent)
+	f.MineBlocks(lendtest.SpentWindow + 1)
+	require.ErrorIs(t, f.requestSignature(stolen), errDepositSpent)
+	require.Zero(t, f.service.publishedStatus.Load().dailyOutflow)
+}
+
+// theftClaimingNode reports each payout as stolen.
+type theftClaimingNode struct{ Node }
+
+func (theftClaimingNode) CallContract(context.Context, ethereum.CallMsg, *big.Int) ([]byte, error) {
+	return contracts.NewDolmenLend().GetABI().Methods["getPayout"].Outputs.Pack(contracts.PayoutView{Status: uint8(lend.PayoutStolen)})
+}
+
+func TestOneHonestNodeOutweighsAFalseReportOfATheft(t *testing.T) {
 	f := newFixture(t)
 	payment := f.releaseDeposit(f.operator)
 	f.anchorHead()
-	theft := payment.Transaction.Copy()
-	theft.TxOut = theft.TxOut[:1]
-	f.MineBlocks(int(f.Network.External.PinLag)+1, theft)
-	f.chain.SetTip(f.Pin)
-	err := f.requestSignature(payment)
-	knownbug.ExpectFailure(t, "but got nil", func(t testing.TB) { require.ErrorIs(t, err, errDepositSpent) })
+	f.nodeByURL["liar"], f.config.RPCURLs = theftClaimingNode{f.Node}, []string{"liar"}
+	f.restartSigner()
+	require.ErrorIs(t, f.requestSignature(payment), errDepositSpent)
+	f.config.RPCURLs = []string{"honest", "liar"} // The node that has proven the receipt is asked last.
+	f.restartSigner()
+	require.NoError(t, f.requestSignature(payment))
 }
 
 func TestMigrationCountsInFullUnlessTheSignersRecordHasItsKeys(t *testing.T) {

@@ -3,6 +3,7 @@ package signer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
@@ -14,8 +15,29 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// errDepositSpent means that the scanned external chain has a spend of the deposit, so its payment needs no signature.
+// errDepositSpent means that a signature could not get the payment mined.
 var errDepositSpent = errors.New("the deposit is already spent")
+
+// checkDepositUnspent fails if each node that answers reports a theft or a reorg of the deposit of payment. The signer has no
+// set of unspent outputs, so its scan shows neither. One honest node prevents a false refusal.
+func (s *Service) checkDepositUnspent(ctx context.Context, payment lend.Payment) (refusal error) {
+	for _, url := range s.listNodes() {
+		var status lend.PayoutStatus
+		if err := s.useNode(context.WithoutCancel(ctx), url, proofTimeout, func(ctx context.Context, node Node) error {
+			view, err := lend.NewReader(node, s.Deployment).GetPayout(ctx, bitcoin.NewOutputID(payment.GetOutpoint()))
+			status = lend.PayoutStatus(view.Status)
+			return err
+		}); err != nil {
+			continue
+		}
+		// The scan judges a paid payout, because it sees a reorg of the payment before the pin does.
+		if status <= lend.PayoutPaid {
+			return nil
+		}
+		refusal = fmt.Errorf("payout %d: %w or orphaned: %s reports it as %s", payment.Index, errDepositSpent, url, status)
+	}
+	return refusal
+}
 
 // spendIndex is a chainreader.Scanner that records the input of each transaction with the form of a payment. The signer has
 // no list of deposits, and the scanned blocks have no witnesses, so the index also has other people's transactions of that form.

@@ -10,7 +10,7 @@
 
 **Failed attempts.** Recognizing deposits by the signer's key in the witness failed, because the scanned blocks have no witnesses. Charging each txid only once was rejected, because a signer outside a payment's quorum has never charged it.
 
-**Not solved.** A payout whose deposit was orphaned, or spent by a transaction of another form, can still be charged once a day. `TestPaymentOfAStolenDepositIsRefused` is expected to fail.
+A payout whose deposit was orphaned, or spent by a transaction of another form, is [refused separately](unminable-payment-uses-limit.md).
 
 **Cost.** The state grows by about 45 bytes for each Bitcoin transaction of that form, including those of strangers, who pay Bitcoin's fee for it. An upgraded signer downloads the blocks since the genesis pin once more, and a request can wait 5 s longer during that time.
 
