@@ -13,4 +13,11 @@
 
 Repetitions of earlier anchors do not count as recent, because anyone can publish them. Nor does a pending anchor at or below the last accepted height, whose original may have been dropped from the state; it says nothing about the gap. The window is twice the superfinal depth, so that it has anchors that are deep and anchors that are not, and stays below the 30 blocks that the manual asks nodes to keep.
 
-**Not solved.** A dead node prevents the resumption until it is removed from `--rpc`. Counting it as a vote for nothing would let a liar decide alone whenever the honest node is down.
+**One safeguard at a time.** The first design needed both safeguards in full, so a dead node, or a stranger with the certificate of an old block, stopped payouts without end. Each safeguard suffices by itself, so the service now gives up one:
+
+| It omits | What still excludes a second history |
+|---|---|
+| A node that has been silent for the superfinal depth | Any true anchor in the last 18 blocks. A thief who can prevent those could have extended the last anchor through the same lying node. |
+| A recent anchor of a pruned block that follows the anchor of a higher block | Any honest node. A thief can make every true anchor look late with one high anchor, so all nodes must answer. |
+
+**Not solved.** A dead node together with late anchors, or a node that answers and links nothing, prevents the resumption until it is removed from `--rpc`.

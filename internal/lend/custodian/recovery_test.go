@@ -19,7 +19,6 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // renewAnnouncements runs the rounds in which the custodian gives up on old announcements, and makes the new ones superfinal.
@@ -294,9 +293,8 @@ func (f *fixture) mineAnchor(checkpoint protocol.Checkpoint) {
 	f.MineBlocks(1, f.External.NewPayment(f.Pin, wire.NewTxOut(0, script)))
 }
 
-// The first anchor of a checkpoint in the gap counts as recent, however old that checkpoint is.
-func TestLateAnchorOfAPrunedBlockDoesNotDelayTheResumption(t *testing.T) {
-	f := newFixture(t)
+// skipGapWithUnanchoredBlock is skipPrunedGap, and returns a block of the gap that has no anchor.
+func (f *fixture) skipGapWithUnanchoredBlock() protocol.Checkpoint {
 	f.AnchorHead()
 	f.runRounds()
 	head := f.Chain.Head().Load()
@@ -306,9 +304,37 @@ func TestLateAnchorOfAPrunedBlockDoesNotDelayTheResumption(t *testing.T) {
 	for range 5 {
 		f.AnchorHead()
 	}
-	f.mineAnchor(protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()})
+	return protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
+}
+
+func TestLateAnchorOfAPrunedBlockDoesNotDelayTheResumption(t *testing.T) {
+	f := newFixture(t)
+	f.mineAnchor(f.skipGapWithUnanchoredBlock())
 	f.runRounds()
-	knownbug.ExpectFailure(t, "Should not be zero", func(t testing.TB) { require.NotZero(t, f.custodian.tracker.TrustedBlock) })
+	require.NotZero(t, f.custodian.tracker.TrustedBlock)
+}
+
+func TestResumptionWaitsForAnUnreachableNodeOnlyForTheSuperfinalDepth(t *testing.T) {
+	t.Parallel()
+	for name, hasLateAnchor := range map[string]bool{"all recent anchors are linked": false, "a late anchor is omitted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.usePausingNode(&pausingNode{isPaused: true}, "honest")
+			late := f.skipGapWithUnanchoredBlock()
+			for endHeight := f.Pin.Ref.Height + bitcoin.Height(f.Network.External.SuperfinalDepth()); f.Pin.Ref.Height < endHeight; f.AnchorHead() {
+				f.runRounds()
+				require.Zero(t, f.custodian.tracker.TrustedBlock)
+			}
+			if hasLateAnchor {
+				f.mineAnchor(late)
+			}
+			if f.runRounds(); hasLateAnchor {
+				require.ErrorContains(t, f.custodian.status.failures["resolve anchors"].lastErr, "pausing has not confirmed")
+			} else {
+				require.NotZero(t, f.custodian.tracker.TrustedBlock)
+			}
+		})
+	}
 }
 
 func TestRepetitionOfADroppedAnchorDoesNotPreventTheResumption(t *testing.T) {

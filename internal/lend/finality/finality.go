@@ -54,8 +54,8 @@ type Tracker struct {
 	formerHashLogs []verify.HashLog
 	// trustedCheckpoint is the last argument of TrustCheckpoint.
 	trustedCheckpoint []byte
-	// linkedBlocksByURL holds the last result of linkRecentAnchors at each node, while the first pending anchor is unresolved.
-	linkedBlocksByURL map[string][]protocol.Checkpoint
+	// gapReportByURL is empty, except while a node has pruned the headers for the first pending anchor.
+	gapReportByURL map[string]gapReport
 	// skippedAnchors holds the certified anchors that resumeAfterGap has skipped, by ascending height.
 	skippedAnchors []verify.Anchor
 }
@@ -66,7 +66,7 @@ func NewTracker(config Config, anchors *verify.State) (*Tracker, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tracker{Verifier: verifier, config: config, linkedBlocksByURL: make(map[string][]protocol.Checkpoint)}
+	t := &Tracker{Verifier: verifier, config: config, gapReportByURL: make(map[string]gapReport)}
 	t.TrustedBlock = config.TrustedBlock
 	for _, url := range config.RPCURLs {
 		t.HashLogs = append(t.HashLogs, t.GetHashLog(url))
@@ -97,7 +97,7 @@ func (t *Tracker) AdvanceAnchors(ctx context.Context, url string, node verify.He
 		}
 	}
 	if err == nil {
-		clear(t.linkedBlocksByURL)
+		clear(t.gapReportByURL)
 	}
 	if checkpoint := t.EncodeCheckpoint(); !bytes.Equal(checkpoint, t.trustedCheckpoint) {
 		t.trustedCheckpoint, err = checkpoint, errors.Join(err, t.config.TrustCheckpoint(checkpoint))
