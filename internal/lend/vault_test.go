@@ -10,6 +10,7 @@ import (
 
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // newVaultFixture has a vault of 100,000 tokens, whose shares belong to the operator, and a loan of 30,000 on one coin.
@@ -131,6 +132,19 @@ func TestNoLenderRedeemsAheadOfALoss(t *testing.T) {
 			f.requireSuccess(f.redeemOneToken())
 		})
 	}
+}
+
+// Everyone sees a theft pin_lag blocks before a contract can.
+func TestLenderCannotRedeemAfterATheftThatThePinHasNotReached(t *testing.T) {
+	f, deposit := newVaultFixture(t)
+	abovePin := f.External.MineBlock(f.Pin, deposit.newSpend(0))
+	f.requireSuccess(f.thirdParty.CheckCollateral(t.Context(), f.borrower.Address()))
+	_, err := f.redeemOneToken()
+	knownbug.ExpectFailure(t, "but got nil", func(t testing.TB) { require.Error(t, err) })
+
+	f.MineBranch(abovePin, 1)
+	f.requireSuccess(f.thirdParty.CheckCollateral(t.Context(), f.borrower.Address()))
+	f.requireRevert("DebtUncovered")(f.redeemOneToken())
 }
 
 func TestNoLenderRedeemsAtADisputedPrice(t *testing.T) {

@@ -1,6 +1,7 @@
 package custodian
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -19,30 +20,52 @@ type owner struct {
 	KeyVersion uint8
 }
 
-// registry holds the deposit addresses of the accounts in state.RegisteredAccounts and in Config.AccountsPath.
+// registry holds the deposit addresses of the accounts in state.RegisteredAccounts, state.CreditedAccounts and Config.AccountsPath.
 type registry struct {
 	file          os.FileInfo
 	ownerByScript map[string]owner
 }
 
-// listRegistrations extends state.RegisteredAccounts from verified receipts, so that no node can add an account. A receipt
-// costs gas, so the node is first asked whether there is a new one. Anyone can register, so it stops after searchTimePerRound.
+// listRegistrations extends state.RegisteredAccounts and state.CreditedAccounts.
 func (c *custodian) listRegistrations(ctx context.Context, s session) error {
+	err := c.extendAccountList(ctx, s, &c.state.RegisteredAccounts, (*lend.Reader).ListRegisteredAccounts, c.watchAccounts)
+	return cmp.Or(err, c.listCreditedAccounts(ctx, s))
+}
+
+// listCreditedAccounts spends no gas while the node reports only registered accounts.
+func (c *custodian) listCreditedAccounts(ctx context.Context, s session) error {
+	s.watchedAccountCount = max(s.watchedAccountCount, len(c.state.CreditedAccounts))
 	for startTime := time.Now(); time.Since(startTime) < c.searchTime; {
-		startIndex := len(c.state.RegisteredAccounts)
-		if reported, err := s.lend.ListRegisteredAccounts(ctx, startIndex); err != nil || len(reported) == 0 {
+		reported, err := s.lend.ListCreditedAccounts(ctx, s.watchedAccountCount)
+		if slices.ContainsFunc(reported, func(account common.Address) bool { return !c.state.IsWatched[account] }) {
+			return c.extendAccountList(ctx, s, &c.state.CreditedAccounts, (*lend.Reader).ListCreditedAccounts, c.watchCreditedAccounts)
+		}
+		if s.watchedAccountCount += len(reported); len(reported) < lend.RegistrationPageLength {
 			return err
 		}
-		accounts, err := s.lend.NewVerifiedReader().ListRegisteredAccounts(ctx, startIndex)
+	}
+	return nil
+}
+
+// extendAccountList reads verified receipts, so that no node can add an account. A receipt costs gas, so the node is
+// first asked whether there is a new one. Anyone can lengthen a list, so it stops after searchTimePerRound.
+func (c *custodian) extendAccountList(
+	ctx context.Context, s session, list *[]common.Address, listPage func(*lend.Reader, context.Context, int) ([]common.Address, error), watch func([]common.Address),
+) error {
+	for startTime := time.Now(); time.Since(startTime) < c.searchTime; {
+		if reported, err := listPage(s.lend.Reader, ctx, len(*list)); err != nil || len(reported) == 0 {
+			return err
+		}
+		accounts, err := listPage(s.lend.NewVerifiedReader(), ctx, len(*list))
 		if err != nil {
 			return err
 		}
-		c.state.RegisteredAccounts = append(c.state.RegisteredAccounts, accounts...)
-		if c.watchAccounts(accounts); len(accounts) < lend.RegistrationPageLength {
+		*list = append(*list, accounts...)
+		if watch(accounts); len(accounts) < lend.RegistrationPageLength {
 			return nil
 		}
 	}
-	return fmt.Errorf("a backlog remains after account %d", len(c.state.RegisteredAccounts))
+	return fmt.Errorf("a backlog remains after account %d", len(*list))
 }
 
 // reloadAccounts reads AccountsPath if the file has changed. On failure the previous accounts stay.
@@ -63,6 +86,7 @@ func (c *custodian) reloadAccounts() error {
 	}
 	for _, progress := range c.progressByURL {
 		progress.book.AddAccounts(accounts...)
+		progress.watchedAccountCount = 0 // A credited account may have left the file.
 	}
 	c.rebuildRegistry(file, accounts)
 	return nil
@@ -76,21 +100,44 @@ func (c *custodian) rebuildRegistry(file os.FileInfo, fileAccounts []common.Addr
 		// A new key version gives every account a new address.
 		c.state.IsWatched[account] = wasWatched[account] && c.state.KeyCount == len(c.schemes)
 	}
+	if c.state.KeyCount != len(c.schemes) {
+		c.scheduleHistoryScan()
+	}
 	c.state.KeyCount = len(c.schemes)
 	c.watchAccounts(accounts)
+	for _, account := range c.state.CreditedAccounts {
+		if !c.state.IsWatched[account] {
+			c.addDepositAddresses(account)
+		}
+	}
 	maps.DeleteFunc(c.state.Searches, func(account common.Address, _ *search) bool { return !c.state.IsWatched[account] })
 }
 
 // watchAccounts makes the scan find the later deposits of accounts, and starts a search for the earlier ones.
 func (c *custodian) watchAccounts(accounts []common.Address) {
 	for _, account := range accounts {
-		for _, scheme := range c.schemes {
-			c.registry.ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
-		}
+		c.addDepositAddresses(account)
 		if !c.state.IsWatched[account] && c.state.Cursor.Height > c.Network.External.Pin().Height {
 			c.state.Searches[account] = &search{Height: c.state.Cursor.Height, Sequence: c.state.SearchCount}
 			c.state.SearchCount++
+			c.scheduleHistoryScan()
 		}
 		c.state.IsWatched[account] = true
+	}
+}
+
+// watchCreditedAccounts makes the scans report the thefts from accounts, which need not be registered.
+func (c *custodian) watchCreditedAccounts(accounts []common.Address) {
+	for _, account := range accounts {
+		if !c.state.IsWatched[account] {
+			c.addDepositAddresses(account)
+			c.scheduleHistoryScan()
+		}
+	}
+}
+
+func (c *custodian) addDepositAddresses(account common.Address) {
+	for _, scheme := range c.schemes {
+		c.registry.ownerByScript[string(scheme.BuildOutputScript(account))] = owner{account, scheme.KeyVersion}
 	}
 }

@@ -100,6 +100,7 @@ func (s session) clearWrittenOffDebts(ctx context.Context, positions []lend.Posi
 
 // auditPositions records the impairments and restorations of the affected accounts.
 func (c *custodian) auditPositions(ctx context.Context, s session) error {
+	c.reportFailure(ctx, "find the account of a stolen deposit", c.locateThefts(ctx, s))
 	for accounts := range slices.Chunk(slices.Collect(maps.Keys(s.affectedAccounts)), auditBatchLength) {
 		changedAccounts, err := c.selectChangedAccounts(ctx, s, accounts)
 		if err != nil {
@@ -113,6 +114,24 @@ func (c *custodian) auditPositions(ctx context.Context, s session) error {
 			return err
 		}
 		c.Logger.Info("audited positions", "transaction", receipt.TxHash, "events", s.lend.Deployment.DescribeEvents(receipt))
+	}
+	return nil
+}
+
+// locateThefts adds the account of each theft that the pin has reached to the affected ones. Lenders can leave ahead of the
+// loss until its audit, so that must not wait for the next sweep.
+func (c *custodian) locateThefts(ctx context.Context, s session) error {
+	startTime := time.Now()
+	for id, checked := range c.state.Spends {
+		if checked.Theft == "" || uint32(checked.Height) > s.pin.Height || s.locatedThefts[id] || time.Since(startTime) > c.searchTime {
+			continue
+		}
+		if deposit, err := s.lend.GetDeposit(ctx, checked.Outpoint); err == nil {
+			s.affectedAccounts[deposit.Account] = common.Hash{}
+		} else if !lend.IsRevert(err, "UnknownDeposit") {
+			return err
+		}
+		s.locatedThefts[id] = true
 	}
 	return nil
 }

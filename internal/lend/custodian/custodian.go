@@ -103,13 +103,15 @@ type custodian struct {
 	// openPayouts holds the announced payouts that were open at the start of this round.
 	openPayouts map[bitcoin.OutputID]*payout
 	// watchedOutputs holds the outputs of this round's open payouts, announced or not.
-	watchedOutputs map[bitcoin.OutputID]bool
-	backlogScan    backlogScan
-	walletSearch   walletSearch
+	watchedOutputs  map[bitcoin.OutputID]bool
+	backlogScan     backlogScan
+	walletSearch    walletSearch
+	lastHistoryStep historyStep
 	// timeSlice is roundTimeSlice and searchTime is searchTimePerRound, except in tests that count the effects of whole rounds.
 	timeSlice, searchTime time.Duration
-	// maxSearchBatchCount is the constant of that name, except in tests.
+	// These two are the constants of their names, except in tests.
 	maxSearchBatchCount int
+	historyIdleFactor   time.Duration
 	// rebroadcastTip is the scanned tip of the last rebroadcast.
 	rebroadcastTip *headertree.Node
 	// hasCurrentContract is set once a verified receipt has shown at least lend.FixedPaymentVersion.
@@ -129,10 +131,14 @@ type nodeProgress struct {
 	turn
 	book  *lend.Book
 	sweep *sweep
+	// watchedAccountCount is the length of the prefix of the node's credited accounts that the registry has.
+	watchedAccountCount int
 	// affectedAccounts holds each account with an impaired deposit or an unrecorded change, and unrecordedPayouts each spent payout
 	// whose outcome the pin did not show. A value is the pin at which the entry last needed no transaction.
 	affectedAccounts  map[common.Address]common.Hash
 	unrecordedPayouts map[bitcoin.OutputID]common.Hash
+	// locatedThefts holds the stolen outputs whose accounts were added to affectedAccounts.
+	locatedThefts map[bitcoin.OutputID]bool
 	// listedHeights holds the getWatchHeight of each unannounced payout in the last list.
 	listedHeights map[bitcoin.OutputID]bitcoin.Height
 	// waitHeights holds the external height since which each open payout waits.
@@ -184,7 +190,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 		return nil, err
 	}
 	c := &custodian{
-		timeSlice: roundTimeSlice, searchTime: searchTimePerRound, maxSearchBatchCount: maxSearchBatchCount,
+		timeSlice: roundTimeSlice, searchTime: searchTimePerRound, maxSearchBatchCount: maxSearchBatchCount, historyIdleFactor: historyIdleFactor,
 		Config: config, quoteChecker: lend.QuoteChecker{Nodes: config.AllNodes}, progressByURL: make(map[string]*nodeProgress), warningTimes: make(map[string]time.Time),
 		depositByOutpoint: make(map[wire.OutPoint]*deposit),
 		status:            status{failures: make(map[string]taskFailure), tipTime: time.Now(), scanTime: time.Now(), maxTipAge: lend.GetDefaultMaxPinAge(config.Network.External.Network)},
@@ -192,6 +198,7 @@ func newCustodian(config Config) (_ *custodian, err error) {
 	for _, url := range c.RPCURLs {
 		c.progressByURL[url] = &nodeProgress{
 			book: lend.NewBook(nil), affectedAccounts: make(map[common.Address]common.Hash), unrecordedPayouts: make(map[bitcoin.OutputID]common.Hash),
+			locatedThefts: make(map[bitcoin.OutputID]bool),
 		}
 	}
 	if c.schemes, err = c.Deployment.ListDepositSchemes(c.Network.ChainID); err != nil {
@@ -285,7 +292,7 @@ func (c *custodian) ConnectBlock(height bitcoin.Height, block *btcutil.Block) {
 	for _, transaction := range block.Transactions() {
 		c.recordPayments(height, transaction)
 		c.restartPayouts(transaction)
-		c.recordDeposits(height, transaction, selectAllAccounts)
+		c.recordDeposits(height, transaction, selectAllOutputs)
 		c.recordDepositSpends(height, transaction.MsgTx())
 	}
 }
@@ -296,13 +303,15 @@ func (c *custodian) DisconnectBlocks(forkHeight bitcoin.Height) {
 	c.state.FeeWallet.DisconnectBlocks(forkHeight)
 	c.walletSearch.disconnectBlocks(forkHeight)
 	c.state.truncateRescans(forkHeight)
+	c.state.History.NextHeight = min(c.state.History.NextHeight, forkHeight+1)
 	maps.DeleteFunc(c.depositByOutpoint, func(_ wire.OutPoint, d *deposit) bool { return d.Height > forkHeight })
 	maps.DeleteFunc(c.state.Spends, func(_ bitcoin.OutputID, s *spend) bool { return s.Height > forkHeight })
 	for outpoint, output := range c.state.DepositOutputs {
 		if output.Height > forkHeight {
 			delete(c.state.DepositOutputs, outpoint)
 		} else if output.SpentHeight > forkHeight {
-			c.state.DepositOutputs[outpoint] = depositOutput{Height: output.Height}
+			output.SpentHeight = 0
+			c.state.DepositOutputs[outpoint] = output
 		}
 	}
 	for id, height := range c.state.PaymentHeights {

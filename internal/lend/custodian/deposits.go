@@ -38,17 +38,33 @@ type deposit struct {
 }
 
 // depositOutput holds the external heights of an output and of its spend, which is 0 while it is unspent.
-type depositOutput struct{ Height, SpentHeight bitcoin.Height }
+type depositOutput struct {
+	Height, SpentHeight bitcoin.Height
+	// IsOnlyWatched means that no claim was queued, because the account was not registered.
+	IsOnlyWatched bool
+}
 
-// recordDeposits queues the claims of the outputs of transaction that pay the registered accounts which isSelected selects.
-func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx, isSelected func(common.Address) bool) {
+// recordDeposits watches the outputs of transaction that pay a known account and that isSelected selects. It queues the claims
+// of those whose account is registered.
+func (c *custodian) recordDeposits(height bitcoin.Height, transaction *btcutil.Tx, isSelected func(wire.OutPoint, owner) bool) {
 	for vout, output := range transaction.MsgTx().TxOut {
-		owner, isRegistered := c.registry.ownerByScript[string(output.PkScript)]
-		if !isRegistered || !isSelected(owner.Account) {
+		owner, isKnown := c.registry.ownerByScript[string(output.PkScript)]
+		if !isKnown {
 			continue
 		}
-		c.queueClaim(&deposit{Outpoint: wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}, Owner: owner, Height: height})
+		switch outpoint := (wire.OutPoint{Hash: *transaction.Hash(), Index: uint32(vout)}); {
+		case !isSelected(outpoint, owner):
+		case c.state.IsWatched[owner.Account]:
+			c.queueClaim(&deposit{Outpoint: outpoint, Owner: owner, Height: height})
+		case !c.wasClaimQueued(outpoint):
+			c.state.DepositOutputs[outpoint] = depositOutput{height, c.state.DepositOutputs[outpoint].SpentHeight, true}
+		}
 	}
+}
+
+func (c *custodian) wasClaimQueued(outpoint wire.OutPoint) bool {
+	output, isKnown := c.state.DepositOutputs[outpoint]
+	return isKnown && !output.IsOnlyWatched
 }
 
 // recordSurplus queues the claim of what a mined payment returns to account, which need not be registered.
@@ -57,7 +73,7 @@ func (c *custodian) recordSurplus(height bitcoin.Height, payment *wire.MsgTx, ac
 		script := scheme.BuildOutputScript(account)
 		for vout, output := range payment.TxOut {
 			outpoint := wire.OutPoint{Hash: payment.TxHash(), Index: uint32(vout)}
-			if _, isKnown := c.state.DepositOutputs[outpoint]; !isKnown && bytes.Equal(output.PkScript, script) {
+			if !c.wasClaimQueued(outpoint) && bytes.Equal(output.PkScript, script) {
 				c.queueClaim(&deposit{Outpoint: outpoint, Owner: owner{account, scheme.KeyVersion}, Height: height})
 			}
 		}
@@ -65,13 +81,13 @@ func (c *custodian) recordSurplus(height bitcoin.Height, payment *wire.MsgTx, ac
 }
 
 func (c *custodian) queueClaim(d *deposit) {
-	c.state.DepositOutputs[d.Outpoint] = depositOutput{d.Height, c.state.DepositOutputs[d.Outpoint].SpentHeight}
+	c.state.DepositOutputs[d.Outpoint] = depositOutput{Height: d.Height, SpentHeight: c.state.DepositOutputs[d.Outpoint].SpentHeight}
 	if c.depositByOutpoint[d.Outpoint] == nil {
 		c.state.Deposits, c.depositByOutpoint[d.Outpoint] = append(c.state.Deposits, d), d
 	}
 }
 
-func selectAllAccounts(common.Address) bool { return true }
+func selectAllOutputs(wire.OutPoint, owner) bool { return true }
 
 // compactDeposits removes from the state the deposits that have left depositByOutpoint.
 func (c *custodian) compactDeposits() {

@@ -51,6 +51,8 @@ type fixture struct {
 	config           Config
 	custodian        *custodian
 	defaultTimeSlice time.Duration
+	// pausesHistoryScan leaves the earlier deposits to the searches.
+	pausesHistoryScan bool
 	// children and rebroadcasts collect what runRounds does not return.
 	children, rebroadcasts []*wire.MsgTx
 }
@@ -97,7 +99,10 @@ func (f *fixture) restartCustodian() {
 	f.custodian, err = newCustodian(f.config)
 	require.NoError(f.t, err)
 	f.defaultTimeSlice, f.custodian.timeSlice = f.custodian.timeSlice, time.Hour // On the real clock, a busy machine would end rounds early.
-	f.custodian.searchTime = time.Hour
+	f.custodian.searchTime, f.custodian.historyIdleFactor = time.Hour, 0
+	if f.pausesHistoryScan {
+		f.custodian.lastHistoryStep.resumeTime = time.Now().Add(time.Hour)
+	}
 }
 
 // replaceDisk restarts the custodian without its state file.

@@ -3,11 +3,13 @@ package custodian
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 )
 
 // Each round uses one node, so that no node can suppress what another reports. The nodes share the custodian's time:
@@ -126,6 +128,7 @@ func (r *round) listSteps(ctx context.Context) []func() {
 			r.runTask(ctx, registrationTask, taskTimeout, r.listRegistrations)
 			r.runTask(ctx, "search for earlier deposits", taskTimeout, r.searchDeposits)
 			r.runTask(ctx, "search for the fee wallet's coins", taskTimeout, r.searchFeeWallet)
+			r.runTask(ctx, "scan earlier blocks for new accounts", taskTimeout, r.scanHistory)
 		}),
 		newStep("record block hashes", func(ctx context.Context, s session) error { return r.tracker.RecordBlockHashes(ctx, s.url, s.node) }),
 		newStep("read the contract", r.readContractStatus),
@@ -161,21 +164,45 @@ func (r *round) runTask(ctx context.Context, name string, timeout time.Duration,
 	}
 	taskCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	url := r.session.url
+	stopWatching := r.watchNode(taskCtx, url, cancel)
 	err := task(taskCtx, r.session)
+	if r.isNodeSilent = stopWatching(); err != nil && r.isNodeSilent {
+		err = fmt.Errorf("the node has failed a probe: %w", err)
+	}
 	if err != nil {
 		err = truncatedError{err}
 	}
-	url := r.session.url
 	r.status.recordOutcome(name, r.roundCount, err)
 	r.reportFailure(ctx, name+" at "+url, err)
 	_, isSignerError := errors.AsType[signerError](err)
-	if r.session.lend != nil && (errors.Is(err, context.DeadlineExceeded) && !isSignerError || taskCtx.Err() != nil) {
+	if !r.isNodeSilent && r.session.lend != nil && (errors.Is(err, context.DeadlineExceeded) && !isSignerError || taskCtx.Err() != nil) {
 		r.isNodeSilent = !r.probeNode(ctx, url)
-		if r.isNodeSilent && ctx.Err() == nil {
-			r.logWarning("probe "+url, "the node does not answer; skipping the remaining tasks of its round", "url", url, "failed_task", name)
-		}
+	}
+	if r.isNodeSilent && ctx.Err() == nil {
+		r.logWarning("probe "+url, "the node does not answer; skipping the remaining tasks of its round", "url", url, "failed_task", name)
 	}
 	return err == nil
+}
+
+// watchNode probes the node at url after each timeSlice of a task, and calls cancelTask if that fails, so that another node
+// takes over before the task's timeout. stop reports whether it has canceled the task.
+func (c *custodian) watchNode(ctx context.Context, url string, cancelTask func()) (stop func() (hasCanceled bool)) {
+	ctx, cancel := context.WithCancel(ctx)
+	result := make(chan bool, 1)
+	go func() {
+		defer close(result)
+		for len(c.RPCURLs) > 1 && concurrency.Sleep(ctx, c.timeSlice) {
+			if !c.probeNode(ctx, url) && ctx.Err() == nil {
+				result <- true
+				cancelTask()
+			}
+		}
+	}()
+	return func() bool {
+		cancel()
+		return <-result
+	}
 }
 
 // probeNode reports whether the node at url answers a dial and a read, each within dialTimeout.

@@ -3,6 +3,7 @@ package custodian
 import (
 	"context"
 	"math/big"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,6 +62,25 @@ func TestSlowNodeReachesItsLastTaskBesideAFailingNode(t *testing.T) {
 		}
 	})
 	f.requireState(lend.DepositCredited, outpoint)
+}
+
+// hangingNode answers dials, and no call of a contract.
+type hangingNode struct{ Node }
+
+func (hangingNode) CallContract(ctx context.Context, _ ethereum.CallMsg, _ *big.Int) ([]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestRoundLeavesAHangingNodeAfterOneProbe(t *testing.T) {
+	f := newFixture(t)
+	f.runOnFakeClock(hangingNode{f.Node}, func(t *testing.T) {
+		f.custodian.roundCount = slices.Index(f.config.RPCURLs, "other")
+		startTime := time.Now()
+		require.NoError(t, f.custodian.runRound(t.Context()))
+		require.Equal(t, roundTimeSlice+dialTimeout, time.Since(startTime))
+		require.ErrorContains(t, f.custodian.status.failures["list payouts"].lastErr, "the node has failed a probe")
+	})
 }
 
 func TestLongRoundMakesNeitherThePinNorTheExternalTipStale(t *testing.T) {

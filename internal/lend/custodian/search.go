@@ -106,14 +106,14 @@ func (c *custodian) advanceBacklogScan(ctx context.Context, s session) error {
 	}
 	scan.nextHeight = min(scan.nextHeight, tipHeight)
 	for startTime := time.Now(); scan.nextHeight > scan.floor && time.Since(startTime) < c.searchTime; scan.nextHeight-- {
-		if err := c.searchBlock(ctx, s, scan.nextHeight, func(account common.Address) bool { return c.state.Searches[account] != nil }); err != nil {
+		if err := c.searchBlock(ctx, s, scan.nextHeight, func(_ wire.OutPoint, paid owner) bool { return c.state.Searches[paid.Account] != nil }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *custodian) searchBlock(ctx context.Context, s session, height bitcoin.Height, isSelected func(common.Address) bool) error {
+func (c *custodian) searchBlock(ctx context.Context, s session, height bitcoin.Height, isSelected func(wire.OutPoint, owner) bool) error {
 	block, err := c.Chain.FetchBlock(ctx, s.tip.Ancestor(height))
 	if err != nil {
 		return err
@@ -126,10 +126,9 @@ func (c *custodian) searchBlock(ctx context.Context, s session, height bitcoin.H
 
 func (c *custodian) searchAccounts(ctx context.Context, s session, accounts []common.Address) error {
 	heightsByAccount := make([][]bitcoin.Height, len(accounts))
-	isKnown := func(outpoint wire.OutPoint) bool { _, isKnown := c.state.DepositOutputs[outpoint]; return isKnown }
 	if err := concurrency.RunParallel(ctx, len(accounts), searchRequestCount, func(ctx context.Context, index int) error {
 		for _, scheme := range c.schemes {
-			listed, err := s.listUnknownHeights(ctx, scheme.BuildOutputScript(accounts[index]), isKnown)
+			listed, err := s.listUnknownHeights(ctx, scheme.BuildOutputScript(accounts[index]), c.wasClaimQueued)
 			if err != nil {
 				return fmt.Errorf("account %s: %w", accounts[index], err)
 			}
@@ -146,7 +145,7 @@ func (c *custodian) searchAccounts(ctx context.Context, s session, accounts []co
 		pending.recordAttempt(s)
 		slices.Sort(heightsByAccount[index])
 		for _, height := range slices.Backward(slices.Compact(heightsByAccount[index])) {
-			if err := c.searchBlock(ctx, s, height, func(other common.Address) bool { return other == account }); err != nil {
+			if err := c.searchBlock(ctx, s, height, func(_ wire.OutPoint, paid owner) bool { return paid.Account == account }); err != nil {
 				return fmt.Errorf("account %s: %w", account, err)
 			}
 		}

@@ -17,6 +17,13 @@ import (
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
+func newSearchFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	f.pausesHistoryScan = true
+	f.restartCustodian()
+	return f
+}
+
 func (f *fixture) registerOperator() {
 	f.requireSuccess(f.borrower.RegisterAccounts(f.t.Context(), []common.Address{f.operator.Address()}))
 }
@@ -31,7 +38,7 @@ func TestOldDepositOfANewAccountIsClaimed(t *testing.T) {
 		"contract and no file": func(f *fixture) { f.registerOperator(); f.config.AccountsPath = ""; f.restartWithState() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t)
+			f := newSearchFixture(t)
 			_, outpoint := f.mineDeposit(f.operator, coin, 2*rescanBlocks)
 			f.runRounds()
 			f.requireState(0, outpoint)
@@ -50,7 +57,7 @@ func TestOldDepositOfANewAccountIsClaimed(t *testing.T) {
 }
 
 func TestDepositBetweenThePinAndTheScannedTipIsFoundAfterItsRegistration(t *testing.T) {
-	f := newFixture(t)
+	f := newSearchFixture(t)
 	payment := f.External.NewPayment(f.Pin, wire.NewTxOut(coin, f.scheme.BuildOutputScript(f.operator.Address())))
 	abovePin := f.External.MineBlock(f.Pin, payment)
 	f.chain.SetTip(abovePin)
@@ -79,7 +86,7 @@ func (indexLiar) ListOutputs(context.Context, string, *common.Hash, uint64, pina
 }
 
 func TestLyingNodeNeitherHidesNorInventsADepositOrAnAccount(t *testing.T) {
-	f := newFixture(t)
+	f := newSearchFixture(t)
 	_, outpoint := f.mineDeposit(f.operator, coin, lend.MinConfirmations)
 	f.runRounds()
 	f.registerOperator()
@@ -101,7 +108,7 @@ func TestLyingNodeNeitherHidesNorInventsADepositOrAnAccount(t *testing.T) {
 }
 
 func TestFloodOfRegistrationsDelaysNoRecentDepositAndIsAProblem(t *testing.T) {
-	f := newFixture(t)
+	f := newSearchFixture(t)
 	newest := lend.NewClient(f.Node, f.config.Deployment, f.Accounts[3].Key)
 	_, old := f.mineDeposit(newest, coin, rescanBlocks)
 	_, recent := f.mineDeposit(f.operator, coin, lend.MinConfirmations)

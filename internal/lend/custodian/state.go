@@ -17,9 +17,9 @@ const stateFormatVersion = 3
 type state struct {
 	GenesisHash common.Hash
 	Contract    common.Address
-	// RegisteredAccounts is a verified prefix of the contract's list.
-	RegisteredAccounts []common.Address
-	// IsWatched holds the accounts whose deposits the scan records, and Searches those whose earlier deposits may be unknown.
+	// RegisteredAccounts and CreditedAccounts are verified prefixes of the contract's lists.
+	RegisteredAccounts, CreditedAccounts []common.Address
+	// IsWatched holds the accounts whose deposits the scan queues for a claim, and Searches those whose earlier deposits may be unknown.
 	IsWatched map[common.Address]bool
 	Searches  map[common.Address]*search
 	// SearchCount is the number of searches so far.
@@ -28,11 +28,12 @@ type state struct {
 	KeyCount int
 	// Rescans is ascending, and its ranges are disjoint and not empty.
 	Rescans []rescanRange
+	History historyScan
 	Cursor  chainreader.Cursor
 	Anchors verify.State
 	// Deposits holds the outputs that await their claim, in the order of their discovery.
 	Deposits []*deposit
-	// DepositOutputs holds every scanned output that pays a registered account.
+	// DepositOutputs holds every scanned output that pays a registered or credited account.
 	DepositOutputs map[wire.OutPoint]depositOutput
 	// Spends holds the spends of deposits that are unchecked or thefts.
 	Spends map[bitcoin.OutputID]*spend
@@ -62,6 +63,7 @@ func loadState(config Config) (*state, error) {
 	}
 	initial := newState()
 	initial.GenesisHash, initial.Contract, initial.Cursor = config.Network.GenesisHash, config.Deployment.Lend, chainreader.NewCursor(config.Network.External.Pin())
+	initial.History.HasAllAccounts = true
 	return initial, nil
 }
 

@@ -53,11 +53,12 @@ func (c *custodian) fetchSpend(ctx context.Context, s session, outpoint wire.Out
 	return nil, nil
 }
 
-// recordDepositSpends queues each spend of an output that the scan saw pay a registered account.
+// recordDepositSpends queues each spend of an output that the scan saw pay a known account.
 func (c *custodian) recordDepositSpends(height bitcoin.Height, transaction *wire.MsgTx) {
 	for _, input := range transaction.TxIn {
 		if output, isDeposit := c.state.DepositOutputs[input.PreviousOutPoint]; isDeposit && output.SpentHeight == 0 {
-			c.state.DepositOutputs[input.PreviousOutPoint] = depositOutput{output.Height, height}
+			output.SpentHeight = height
+			c.state.DepositOutputs[input.PreviousOutPoint] = output
 			c.state.recordSpend(input.PreviousOutPoint, height, transaction)
 		}
 		// Only a custodian key spends a deposit, and only after its claim, so a reorg of the spend needs no new one.
@@ -65,8 +66,8 @@ func (c *custodian) recordDepositSpends(height bitcoin.Height, transaction *wire
 	}
 }
 
-// findReportedSpend queues the spend of a deposit that is not spendable. The scan may have missed it if the account is
-// unregistered. The node only names the block, so it cannot invent a spend.
+// findReportedSpend queues the spend of a deposit that is not spendable. The scans may not have reached it, or may not
+// know the deposit. The node only names the block, so it cannot invent a spend.
 func (c *custodian) findReportedSpend(ctx context.Context, s session, deposit contracts.DepositView) error {
 	outpoint := lend.GetOutpoint(deposit)
 	if deposit.Spendable || s.tip == nil || c.state.Spends[bitcoin.NewOutputID(outpoint)] != nil {
