@@ -53,6 +53,8 @@ type book struct {
 	loanByAccount map[common.Address]*loan
 	// staleAccounts holds the accounts whose positions must be read again.
 	staleAccounts map[common.Address]bool
+	// evictionChecks has only accounts whose debt is uncovered.
+	evictionChecks map[common.Address]evictionCheck
 	// height is the last block whose events were applied. It is valid once isLoaded.
 	height   uint64
 	isLoaded bool
@@ -63,7 +65,7 @@ type book struct {
 func newBook(reader *lend.Reader) *book {
 	return &book{
 		reader: reader, sweepPageCount: defaultSweepPageCount,
-		loanByAccount: make(map[common.Address]*loan), staleAccounts: make(map[common.Address]bool),
+		loanByAccount: make(map[common.Address]*loan), staleAccounts: make(map[common.Address]bool), evictionChecks: make(map[common.Address]evictionCheck),
 	}
 }
 

@@ -44,6 +44,8 @@ type Liquidator struct {
 	seizureCount  int
 	// headTime is the monotonic time at which the book's height last changed.
 	headTime time.Time
+	// evictionCheckCount is the number of searches for evicted deposits so far.
+	evictionCheckCount int
 }
 
 // round is the state of one call of RunRound.
@@ -57,6 +59,8 @@ type round struct {
 	balance           *big.Int
 	liquidatableCount int
 	problems          []string
+	// isUncovered holds the accounts of the last plan whose collateral cannot repay their debt.
+	isUncovered map[common.Address]bool
 }
 
 // RunRound implements service.Loop.RunRound. It seizes deposits, from the worst position on, until no further seizure is possible.
@@ -95,12 +99,20 @@ func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 
 // clearLoans plans again after each group of transactions, because prices, borrowers and other liquidators change the book.
 func (r *round) clearLoans(ctx context.Context) error {
-	for {
+	for mayReinstate := true; ; {
 		p, err := r.planSeizures(ctx)
-		if err != nil || len(p.seizures) == 0 {
+		if err != nil {
 			return err
 		}
-		if err := r.sendSeizures(ctx, p); err != nil {
+		hasChanged := len(p.seizures) > 0
+		if hasChanged {
+			err = r.sendSeizures(ctx, p)
+		} else if mayReinstate {
+			hasChanged, err = r.reinstateDeposits(ctx)
+			mayReinstate = false
+		}
+		if err != nil || !hasChanged {
+			r.problems = append(r.problems, r.describeEvictionFailure()...)
 			return err
 		}
 		if err := r.book.updateLoans(ctx, r.receiptHeight); err != nil {
@@ -122,6 +134,7 @@ func (r *round) planSeizures(ctx context.Context) (*plan, error) {
 	if r.balance == nil {
 		r.balance, r.liquidatableCount = balance, len(loans)
 	}
+	r.isUncovered = p.findUncoveredAccounts(r.book)
 	maxCount := r.batchLength * maxPendingBatches
 	var refused []common.Address
 	for _, l := range loans {

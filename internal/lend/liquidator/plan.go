@@ -48,10 +48,15 @@ func (t terms) isLiquidatable(debt *big.Int, collateral uint64) bool {
 	return collateral > 0 && debt.Cmp(t.convertValue(collateral, int64(t.risk.LiquidationThresholdBps), bpsScale)) > 0
 }
 
+// computeMinRatio returns a lower bound of the debtRatio of each loan above the liquidation threshold.
+func (t terms) computeMinRatio() float64 {
+	price, _ := t.price.Float64()
+	return price * float64(t.risk.LiquidationThresholdBps) / bpsScale / btcutil.SatoshiPerBitcoin * (1 - ratioTolerance)
+}
+
 // listLiquidatableLoans orders its result by descending ratio of debt to collateral.
 func (t terms) listLiquidatableLoans(b *book) (loans []*loan) {
-	price, _ := t.price.Float64()
-	minRatio := price * float64(t.risk.LiquidationThresholdBps) / bpsScale / btcutil.SatoshiPerBitcoin * (1 - ratioTolerance)
+	minRatio := t.computeMinRatio()
 	for _, l := range b.loanByAccount {
 		if l.debtRatio >= minRatio && t.isLiquidatable(l.debt, l.collateral) {
 			loans = append(loans, l)
@@ -59,6 +64,18 @@ func (t terms) listLiquidatableLoans(b *book) (loans []*loan) {
 	}
 	slices.SortFunc(loans, func(a, b *loan) int { return cmp.Or(cmp.Compare(b.debtRatio, a.debtRatio), a.account.Cmp(b.account)) })
 	return loans
+}
+
+// findUncoveredAccounts returns the accounts that would have a debt after the seizure of all their deposits.
+func (t terms) findUncoveredAccounts(b *book) map[common.Address]bool {
+	isUncovered := make(map[common.Address]bool)
+	minRatio := t.computeMinRatio()
+	for account, l := range b.loanByAccount {
+		if l.debtRatio >= minRatio && l.debt.Cmp(t.computeRepayment(l.collateral)) > 0 {
+			isUncovered[account] = true
+		}
+	}
+	return isUncovered
 }
 
 // plan is a list of seizures that the contract accepts in that order, unless the book or the price changes first.

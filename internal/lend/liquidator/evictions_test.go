@@ -7,14 +7,17 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // A reorg removes the deposit that covers a loan, and a claim evicts it from the full position. It then confirms again.
 func TestEvictedDepositOfABadDebtIsReinstatedAndSeized(t *testing.T) {
+	t.Run("it returns before the crash", func(t *testing.T) { checkEvictedDepositIsSeized(t, false) })
+	t.Run("it returns after the other seizures", func(t *testing.T) { checkEvictedDepositIsSeized(t, true) })
+}
+
+func checkEvictedDepositIsSeized(t *testing.T, returnsLast bool) {
 	f, ctx := newFixture(t), t.Context()
 	borrower := f.newBorrower(0)
 	f.creditDeposits(0, slices.Repeat([]int64{10_000}, lend.MaxPositionDeposits-1)...)
@@ -26,6 +29,13 @@ func TestEvictedDepositOfABadDebtIsReinstatedAndSeized(t *testing.T) {
 	f.requireSuccess(borrower.Borrow(ctx, lend.NewAmount(30_000)))
 	f.MineBranch(fork, lend.MinConfirmations+1)
 	f.creditDeposits(0, 10_000)
+	f.PruneHistory() // The liquidator cannot read the event of the eviction.
+	f.fundLiquidator(100_000)
+	f.setPrice(35_000)
+	if returnsLast {
+		f.runHealthyRound(0)
+		require.Zero(t, f.runHealthyRound(0), "transactions without a spendable deposit")
+	}
 	f.MineBlocks(lend.MinConfirmations, payment)
 	getState := func() lend.DepositState {
 		deposit, err := borrower.GetDeposit(ctx, outpoint)
@@ -33,15 +43,6 @@ func TestEvictedDepositOfABadDebtIsReinstatedAndSeized(t *testing.T) {
 		return lend.DepositState(deposit.State)
 	}
 	require.Equal(t, lend.DepositEvicted, getState())
-
-	f.fundLiquidator(100_000)
-	f.setPrice(35_000)
-	f.runHealthyRound()
-	state := getState()
-	knownbug.ExpectFailure(t, "state of the deposit", func(t testing.TB) { require.Equal(t, lend.DepositSeized, state, "state of the deposit") })
-
-	// The liquidator needs only this call.
-	f.requireSuccess(f.operator.ReinstateDeposit(ctx, bitcoin.NewOutputID(outpoint)))
 	f.runHealthyRound()
 	require.Equal(t, lend.DepositSeized, getState())
 }
