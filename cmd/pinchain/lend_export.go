@@ -21,6 +21,10 @@ func (s *lendSession) newExportVerb() *cobra.Command {
 }
 
 func (s *lendSession) exportLedger(ctx context.Context, _ []string) error {
+	state, err := s.reader.ReadLedgerState(ctx)
+	if err != nil {
+		return err
+	}
 	payouts, err := s.listPayouts(ctx, 0)
 	if err != nil {
 		return err
@@ -31,7 +35,7 @@ func (s *lendSession) exportLedger(ctx context.Context, _ []string) error {
 		views[index].Status = uint8(payout.GetStatus())
 	}
 	s.startList(formatCSVRow(ledgerColumnNames), "entries")
-	return s.reader.VisitLedger(ctx, views, func(entry lend.LedgerEntry) {
+	return s.reader.VisitLedger(ctx, state, views, func(entry lend.LedgerEntry) {
 		row := formatLedgerEntry(entry)
 		object := buildRowObject(ledgerColumnNames, row)
 		object["block"] = entry.Height

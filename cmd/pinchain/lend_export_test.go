@@ -109,6 +109,40 @@ func TestExportCountsAnEvictedDeposit(t *testing.T) {
 	require.Equal(t, lend.MaxPositionDeposits+1, strings.Count(f.requireOutput("export", ""), ",credit,"))
 }
 
+// busyNode is a forgetfulNode whose loan book changes after each page of positions.
+type busyNode struct {
+	forgetfulNode
+	changeBook func()
+}
+
+func (n busyNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	output, err := n.forgetfulNode.CallContract(ctx, message, height)
+	if err == nil && strings.HasPrefix(lend.DescribeCall(message.Data), "listPositions") {
+		n.changeBook()
+	}
+	return output, err
+}
+
+func TestExportOutlastsTheStateHistoryWhileTheLoanBookChanges(t *testing.T) {
+	f := newLendFixture(t)
+	f.requireOutput("configure --interest-rate 1%", "ParametersUpdated")
+	f.creditDeposit()
+	f.requireOutput("borrow 1000", "Borrowed")
+	f.listEmptyPositions(2 * lend.PositionPageLength)
+	node := busyNode{forgetfulNode{f}, func() {
+		f.creditDeposit()
+		f.requireOutput("repay 100", "Repaid")
+		f.payRelease()
+	}}
+	ledger, err := f.runAtNodes("export", node)
+	require.NoError(t, err)
+	// The ledger ends at the third page, which precedes the third change.
+	require.Equal(t, []int{2, 2}, []int{strings.Count(ledger, ",repayment,"), strings.Count(ledger, ",payout,")})
+	require.Regexp(t, `(?s),,interest,.*,repayment,`, ledger)
+	_, err = f.runAtNodes("export", eventOmittingNode{node, "DepositReleased"})
+	require.ErrorIs(t, err, lend.ErrLedgerMismatch)
+}
+
 // stringRevertNode reports a missing allowance like a token without the errors of ERC-6093.
 type stringRevertNode struct{ lend.Node }
 

@@ -39,8 +39,8 @@ func (s *lendSession) newQueryVerbs() []*cobra.Command {
 	}
 }
 
-// verbsOfWholeBook can outlast the nodes' state history. The totals of `export` must match at one height, so it is not listed.
-var verbsOfWholeBook = []string{"accounts", "find", "keys", "payouts", "positions"}
+// verbsOfWholeBook can outlast the nodes' state history.
+var verbsOfWholeBook = []string{"accounts", "export", "find", "keys", "payouts", "positions"}
 
 // newQueryVerb is newVerb for an action whose reads use one snapshot.
 func (s *lendSession) newQueryVerb(usage, summary string, action lendAction) *cobra.Command {

@@ -140,15 +140,20 @@ func (n forgetfulNode) CallContract(ctx context.Context, message ethereum.CallMs
 	return n.lendFixture.CallContract(ctx, message, height)
 }
 
-func TestQueryOfTheLoanBookOutlastsTheStateHistory(t *testing.T) {
-	f := newLendFixture(t)
+// listEmptyPositions lengthens the loan book by count accounts.
+func (f *lendFixture) listEmptyPositions(count int) {
 	deployment, err := lend.LoadDeployment(f.directory.LendPath())
-	require.NoError(t, err)
-	accounts := make([]common.Address, 2*lend.PositionPageLength)
+	require.NoError(f.t, err)
+	accounts := make([]common.Address, count)
 	for index := range accounts {
 		accounts[index] = common.Address{1, byte(index)}
 	}
 	f.ExecuteCalls(0, &deployment.Lend, contracts.NewDolmenLend().PackAddAccounts(accounts))
+}
+
+func TestQueryOfTheLoanBookOutlastsTheStateHistory(t *testing.T) {
+	f := newLendFixture(t)
+	f.listEmptyPositions(2 * lend.PositionPageLength)
 	f.creditDeposit()
 	f.requireOutput("borrow 100", "Borrowed")
 	f.payRelease()

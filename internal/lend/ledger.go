@@ -47,23 +47,26 @@ type ledger struct {
 
 	payoutByID    map[[32]byte]*contracts.PayoutView
 	debtByAccount map[common.Address]*big.Int
-	// evictedIDs holds each deposit that was ever outside its position without a payout.
-	evictedIDs     map[[32]byte]bool
-	depositValue   uint64
+	// valueByID holds each deposit without a payout, and isEvicted those outside their positions. valueByAccount sums the others.
+	valueByID      map[[32]byte]uint64
+	isEvicted      map[[32]byte]bool
+	valueByAccount map[common.Address]uint64
+	// isListed holds the accounts whose positions were compared.
+	isListed       map[common.Address]bool
 	payoutCount    int
 	writtenOffDebt big.Int
 	// err is the first failure.
 	err error
 }
 
-// VisitLedger calls visit with the entries from block 0 on, and last with the interest that has accrued since each
-// account's last entry. It then compares their totals with the contract's state. r must be a snapshot, and payouts all of its payouts.
-func (r *Reader) VisitLedger(ctx context.Context, payouts []contracts.PayoutView, visit func(LedgerEntry)) error {
-	header, err := r.node.HeaderByNumber(ctx, nil)
-	if err != nil {
-		return err
+// VisitLedger calls visit with the entries from block 0 on, and compares their totals with state. At the height at which state has
+// a position, it enters the interest since that account's last entry. r must be a snapshot, and payouts a list of all payouts
+// that was read after state.
+func (r *Reader) VisitLedger(ctx context.Context, state *LedgerState, payouts []contracts.PayoutView, visit func(LedgerEntry)) error {
+	l := &ledger{
+		reader: r, visit: visit, payoutByID: map[[32]byte]*contracts.PayoutView{}, debtByAccount: map[common.Address]*big.Int{},
+		valueByID: map[[32]byte]uint64{}, isEvicted: map[[32]byte]bool{}, valueByAccount: map[common.Address]uint64{}, isListed: map[common.Address]bool{},
 	}
-	l := &ledger{reader: r, visit: visit, payoutByID: map[[32]byte]*contracts.PayoutView{}, debtByAccount: map[common.Address]*big.Int{}, evictedIDs: map[[32]byte]bool{}}
 	for index := range payouts {
 		l.payoutByID[payouts[index].Deposit.OutputId] = &payouts[index]
 	}
@@ -74,22 +77,29 @@ func (r *Reader) VisitLedger(ctx context.Context, payouts []contracts.PayoutView
 	for name, handler := range handlerByName {
 		handlerByID[lendBinding.GetABI().Events[name].ID] = handler
 	}
-	err = r.visitLogs(ctx, 0, header.Number.Uint64(), func(log *types.Log) {
+	handleLog := func(log *types.Log) {
 		if len(log.Topics) > 0 && handlerByID[log.Topics[0]] != nil {
 			l.height, l.transaction = log.BlockNumber, log.TxHash
 			handlerByID[log.Topics[0]](log)
 		}
-	}, slices.Sorted(maps.Keys(handlerByName))...)
-	if client.IsPruned(err) {
-		return fmt.Errorf("the ledger needs nodes that have the logs of all blocks, such as archive followers: %w", err)
-	} else if err != nil {
-		return err
 	}
-	l.height, l.transaction = header.Number.Uint64(), common.Hash{}
-	if err = l.reconcileTotals(ctx); errors.Is(err, ErrLedgerMismatch) && genesisErr != nil {
-		return fmt.Errorf(`%w; loans in the genesis state need nodes with state.history = "all", and reading it failed: %s`, err, genesisErr.Error())
+	var nextHeight uint64
+	for index, segment := range state.segments {
+		if err := r.visitLogs(ctx, nextHeight, segment.height, handleLog, slices.Sorted(maps.Keys(handlerByName))...); client.IsPruned(err) {
+			return fmt.Errorf("the ledger needs nodes that have the logs of all blocks, such as archive followers: %w", err)
+		} else if err != nil {
+			return err
+		}
+		l.height, l.transaction, nextHeight = segment.height, common.Hash{}, segment.height+1
+		l.reconcilePositions(segment.positions)
+		if index == 0 && state.writtenOffDebt.Cmp(&l.writtenOffDebt) != 0 {
+			l.recordMismatch("the contract has written off %s, but the entries total %s", FormatAmount(state.writtenOffDebt), FormatAmount(&l.writtenOffDebt))
+		}
 	}
-	return err
+	if l.reconcileLists(payouts); errors.Is(l.err, ErrLedgerMismatch) && genesisErr != nil {
+		return fmt.Errorf(`%w; loans in the genesis state need nodes with state.history = "all", and reading it failed: %s`, l.err, genesisErr.Error())
+	}
+	return l.err
 }
 
 // addGenesisEntries enters the deposits and debts of the genesis state, which have no events.
@@ -145,14 +155,16 @@ func (l *ledger) buildEventHandlers() map[string]func(*types.Log) {
 			l.removeDeposit(e.OutputId, LedgerEntry{Type: "release"})
 		}),
 		contracts.DolmenLendDepositMigratedEventName: newEventHandler(l, lendBinding.UnpackDepositMigratedEvent, func(e *contracts.DolmenLendDepositMigrated) {
+			wasEvicted := l.isEvicted[e.OutputId]
 			value := l.removeDeposit(e.OutputId, LedgerEntry{Type: "migration"})
 			successor := l.addCredit(e.Account, e.SuccessorTxid, 0, value-min(value, e.FeeValue))
-			if l.evictedIDs[e.OutputId] {
-				l.evictedIDs[bitcoin.NewOutputID(successor)] = true
-			}
+			l.setEvicted(e.Account, bitcoin.NewOutputID(successor), wasEvicted)
 		}),
 		contracts.DolmenLendDepositEvictedEventName: newEventHandler(l, lendBinding.UnpackDepositEvictedEvent, func(e *contracts.DolmenLendDepositEvicted) {
-			l.evictedIDs[e.OutputId] = true
+			l.setEvicted(e.Account, e.OutputId, true)
+		}),
+		contracts.DolmenLendDepositReinstatedEventName: newEventHandler(l, lendBinding.UnpackDepositReinstatedEvent, func(e *contracts.DolmenLendDepositReinstated) {
+			l.setEvicted(e.Account, e.OutputId, false)
 		}),
 		contracts.DolmenLendPayoutCreatedEventName: newEventHandler(l, lendBinding.UnpackPayoutCreatedEvent, func(e *contracts.DolmenLendPayoutCreated) {
 			l.addPayout(l.getPayout(e.OutputId))
@@ -173,9 +185,22 @@ func (l *ledger) recordMismatch(format string, args ...any) {
 
 func (l *ledger) addCredit(account common.Address, txid [32]byte, vout uint32, value uint64) wire.OutPoint {
 	outpoint := GetOutpoint(contracts.DepositView{Txid: txid, Vout: vout})
-	l.depositValue += value
+	l.valueByID[bitcoin.NewOutputID(outpoint)] = value
+	l.valueByAccount[account] += value
 	l.addEntry(LedgerEntry{Type: "credit", Account: account, Output: outpoint.String(), Value: value})
 	return outpoint
+}
+
+func (l *ledger) setEvicted(account common.Address, id [32]byte, isEvicted bool) {
+	switch {
+	case isEvicted == l.isEvicted[id]:
+	case isEvicted:
+		l.isEvicted[id] = true
+		l.valueByAccount[account] -= l.valueByID[id]
+	default:
+		delete(l.isEvicted, id)
+		l.valueByAccount[account] += l.valueByID[id]
+	}
 }
 
 func (l *ledger) getPayout(id [32]byte) *contracts.PayoutView {
@@ -189,7 +214,9 @@ func (l *ledger) getPayout(id [32]byte) *contracts.PayoutView {
 func (l *ledger) removeDeposit(id [32]byte, entry LedgerEntry) uint64 {
 	deposit := l.getPayout(id).Deposit
 	entry.Account, entry.Output, entry.Value = deposit.Account, GetOutpoint(deposit).String(), deposit.Value
-	l.depositValue -= deposit.Value
+	l.setEvicted(deposit.Account, id, false)
+	l.valueByAccount[deposit.Account] -= deposit.Value
+	delete(l.valueByID, id)
 	l.addEntry(entry)
 	return deposit.Value
 }
@@ -223,38 +250,30 @@ func (l *ledger) updateDebt(account common.Address, debtBefore, debtAfter *big.I
 	}
 }
 
-func (l *ledger) reconcileTotals(ctx context.Context) error {
-	var depositValue uint64
-	if err := NewBook(nil).VisitPositions(ctx, l.reader, func(position Position) {
-		l.updateDebt(position.Account, position.Debt, common.Big0)
-		for _, deposit := range position.Deposits {
-			depositValue += deposit.Value
-		}
-	}); err != nil {
-		return err
-	}
-	for id := range l.evictedIDs {
-		deposit, err := readContract(ctx, l.reader.node, l.reader.Deployment.Lend, lendBinding.PackGetDeposit(id), lendBinding.UnpackGetDeposit)
-		if err != nil {
-			return err
-		}
-		if DepositState(deposit.State) == DepositEvicted {
-			depositValue += deposit.Value
+// reconcilePositions takes positions at the current height.
+func (l *ledger) reconcilePositions(positions []positionTotals) {
+	for _, position := range positions {
+		l.isListed[position.account] = true
+		l.updateDebt(position.account, position.debt, position.debt)
+		if value := l.valueByAccount[position.account]; value != position.depositValue {
+			l.recordMismatch("in block %d, %s has deposits of %d satoshis, but its entries total %d", l.height, position.account, position.depositValue, int64(value))
 		}
 	}
-	vault, err := l.reader.GetVault(ctx)
-	if err != nil {
-		return err
+}
+
+// reconcileLists follows the last segment. Payouts after the current height have no entries.
+func (l *ledger) reconcileLists(payouts []contracts.PayoutView) {
+	for account, value := range l.valueByAccount {
+		if value != 0 && !l.isListed[account] {
+			l.recordMismatch("the contract lists no position for %s, which has deposits", account)
+		}
 	}
-	switch writtenOffDebt := cmp.Or(vault.WrittenOffDebt, common.Big0); {
-	case depositValue != l.depositValue:
-		l.recordMismatch("the contract has deposits of %d satoshis, but the entries total %d", depositValue, int64(l.depositValue))
-	case len(l.payoutByID) != l.payoutCount:
-		l.recordMismatch("the contract has %d payouts, but the ledger %d", len(l.payoutByID), l.payoutCount)
-	case len(l.debtByAccount) > 0:
-		l.recordMismatch("the contract lists no position for %d accounts with a debt", len(l.debtByAccount))
-	case writtenOffDebt.Cmp(&l.writtenOffDebt) != 0:
-		l.recordMismatch("the contract has written off %s, but the entries total %s", FormatAmount(writtenOffDebt), FormatAmount(&l.writtenOffDebt))
+	for account := range l.debtByAccount {
+		if !l.isListed[account] {
+			l.recordMismatch("the contract lists no position for %s, which has a debt", account)
+		}
 	}
-	return l.err
+	if l.payoutCount > len(payouts) || (l.payoutCount < len(payouts) && payouts[l.payoutCount].LocalHeight <= l.height) {
+		l.recordMismatch("the contract has %d payouts, but the ledger %d", len(payouts), l.payoutCount)
+	}
 }

@@ -114,19 +114,38 @@ func selectHeight(ctx context.Context, node Node) (*big.Int, error) {
 	return new(big.Int).SetUint64(p.results[liarCount]), nil
 }
 
-func querySnapshot[Result any](ctx context.Context, n *snapshotNode, query func(context.Context, Node, *big.Int) (Result, error)) (result Result, _ error) {
+// runAtHeight calls read with the height of n. If that fails and n advances, it calls read again with the new height.
+func (n *snapshotNode) runAtHeight(ctx context.Context, read func(height *big.Int) error) error {
 	height, err := n.getHeight(ctx)
 	if err != nil {
-		return result, err
+		return err
 	}
-	result, err = queryAtHeight(ctx, n.Node, height, query)
+	err = read(height)
 	if _, isRevert := errors.AsType[*RevertError](convertRevert(err)); err == nil || isRevert || !n.mayAdvance || !n.advanceHeight(ctx, height) {
-		return result, err
+		return err
 	}
 	if height, err = n.getHeight(ctx); err != nil {
-		return result, err
+		return err
 	}
-	return queryAtHeight(ctx, n.Node, height, query)
+	return read(height)
+}
+
+// readAtOneHeight returns the result of read, all of whose reads use the returned height. r must be a snapshot.
+func readAtOneHeight[Result any](ctx context.Context, r *Reader, read func(*Reader) (Result, error)) (result Result, readHeight uint64, err error) {
+	err = r.node.(*snapshotNode).runAtHeight(ctx, func(height *big.Int) (err error) {
+		readHeight = height.Uint64()
+		result, err = read(r.newSnapshotAt(height))
+		return err
+	})
+	return result, readHeight, err
+}
+
+func querySnapshot[Result any](ctx context.Context, n *snapshotNode, query func(context.Context, Node, *big.Int) (Result, error)) (result Result, err error) {
+	err = n.runAtHeight(ctx, func(height *big.Int) (err error) {
+		result, err = queryAtHeight(ctx, n.Node, height, query)
+		return err
+	})
+	return result, err
 }
 
 // queryAtHeight repeats a failed query at a node that had not reached height.
