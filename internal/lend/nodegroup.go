@@ -19,10 +19,28 @@ type NodeGroup struct {
 	members []Node
 	// preferredIndex is the member that answered last.
 	preferredIndex atomic.Int64
+	// isSilent is set for each member that has missed confirmationTimeout, until it answers a probe or that ends.
+	isSilent []atomic.Bool
 }
 
 // NewNodeGroup needs at least one member. The sends of each must fail over by themselves.
-func NewNodeGroup(members ...Node) *NodeGroup { return &NodeGroup{members: members} }
+func NewNodeGroup(members ...Node) *NodeGroup {
+	return &NodeGroup{members: members, isSilent: make([]atomic.Bool, len(members))}
+}
+
+// markSilent keeps later polls from waiting for the member at index. A poll cancels its own requests, so only the probe
+// can show that a member is back which is slower than the others.
+func (g *NodeGroup) markSilent(ctx context.Context, index int) {
+	if g.isSilent[index].Swap(true) {
+		return
+	}
+	go func() {
+		defer g.isSilent[index].Store(false)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxSilenceTime)
+		defer cancel()
+		_, _ = g.members[index].PendingNonceAt(ctx, common.Address{}) // An error is an answer too.
+	}()
+}
 
 // Verifier implements Node.
 func (g *NodeGroup) Verifier() *client.Verifier { return g.members[0].Verifier() }

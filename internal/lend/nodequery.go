@@ -16,6 +16,8 @@ const (
 	hedgeDelay = time.Second
 	// confirmationTimeout is the time for which an answer that only liars might give waits for other answers.
 	confirmationTimeout = 5 * time.Second
+	// maxSilenceTime is the time after which a poll waits again for a member that has missed confirmationTimeout.
+	maxSilenceTime = 30 * time.Second
 	// remainingRepliesTimeout is the least time for which a poll waits for the other nodes, once it has an honest answer.
 	remainingRepliesTimeout = 250 * time.Millisecond
 )
@@ -40,6 +42,8 @@ type nodePoll[Result any] struct {
 	replies      chan nodeReply[Result]
 	firstIndex   int
 	requestCount int
+	// pendingIndexes lists the members that have a request and no reply.
+	pendingIndexes []int
 	// isEqual, if set, makes only equal results confirm each other.
 	isEqual func(a, b Result) bool
 
@@ -57,6 +61,7 @@ func (p *nodePoll[Result]) startRequests(ctx context.Context, count int) {
 	members := p.group.members
 	for range min(count, len(members)-p.requestCount) {
 		index := (p.firstIndex + p.requestCount) % len(members)
+		p.pendingIndexes = append(p.pendingIndexes, index)
 		request := func() {
 			result, err := p.query(ctx, members[index])
 			p.replies <- nodeReply[Result]{index, result, err}
@@ -75,6 +80,7 @@ func isNodeFailure(err error) bool {
 }
 
 func (p *nodePoll[Result]) addReply(reply nodeReply[Result]) {
+	p.pendingIndexes = slices.DeleteFunc(p.pendingIndexes, func(index int) bool { return index == reply.index })
 	switch err := reply.err; {
 	case err == nil:
 		p.results = append(p.results, reply.result)
@@ -115,7 +121,7 @@ func (p *nodePoll[Result]) waitForReplies(ctx context.Context, needsHonestResult
 	var timeout <-chan time.Time
 	for startTime, isDecided := time.Now(), false; !p.isComplete(); {
 		hasTooFewNodes := needsHonestResult && len(p.group.members)-len(p.refusals)-len(p.failures) <= p.group.countToleratedLiars()
-		if !isDecided && (p.hasHonestResult() || hasTooFewNodes || (!needsHonestResult && p.hasHonestRefusal())) {
+		if !isDecided && (p.hasHonestResult() || hasTooFewNodes || (!needsHonestResult && (p.hasHonestRefusal() || p.awaitsOnlySilentMembers()))) {
 			timeout, isDecided = time.After(remainingRepliesTimeout+time.Since(startTime)), true
 		} else if timeout == nil && !needsHonestResult && len(p.results)+len(p.refusals) > 0 {
 			timeout = time.After(confirmationTimeout)
@@ -124,9 +130,19 @@ func (p *nodePoll[Result]) waitForReplies(ctx context.Context, needsHonestResult
 		case reply := <-p.replies:
 			p.addReply(reply)
 		case <-timeout:
+			if !isDecided {
+				for _, index := range p.pendingIndexes {
+					p.group.markSilent(ctx, index)
+				}
+			}
 			return
 		}
 	}
+}
+
+// awaitsOnlySilentMembers is false before the first answer.
+func (p *nodePoll[Result]) awaitsOnlySilentMembers() bool {
+	return len(p.results)+len(p.refusals) > 0 && !slices.ContainsFunc(p.pendingIndexes, func(index int) bool { return !p.group.isSilent[index].Load() })
 }
 
 // getError returns nil if the results outweigh the refusals.
