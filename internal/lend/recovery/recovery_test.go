@@ -124,6 +124,27 @@ func TestDepositThatIsMinedDuringTheRunIsSwept(t *testing.T) {
 	require.Equal(t, []int{1, 1}, []int{result.RecoveredCount, result.LostCount})
 }
 
+func TestSurplusAndMigrationToANewerKeyAreSweptIfTheyWinTheRace(t *testing.T) {
+	f, isKnown, newKeys := newFixture(t), make(map[chainhash.Hash]bool), lendtest.DeriveKeys(1)
+	f.config.Deployment.CustodianKeys = append(f.config.Deployment.CustodianKeys, newKeys.Set.Encode())
+	newScript := lend.DepositScheme{ChainID: f.config.Network.ChainID, KeyVersion: 1, Keys: newKeys.Set}.BuildOutputScript(f.config.Accounts[0])
+	f.mineBlock(f.buildDeposits(2))
+	f.useColdKeys(0, 3)
+	for _, key := range newKeys.Cold[:3] {
+		f.config.Keys = append(f.config.Keys, keystore.NewMemoryStore(key))
+	}
+	waitForResult := f.startRun()
+	sweeps := f.waitForSweeps(2, isKnown)
+	migration := lend.BuildPayment(sweeps[0].TxIn[0].PreviousOutPoint, wire.NewTxOut(9000, newScript))
+	liquidation := lend.BuildPayment(sweeps[1].TxIn[0].PreviousOutPoint, wire.NewTxOut(4000, lendtest.ListPayeeScripts()[0]), wire.NewTxOut(5000, newScript))
+	f.mineBlock(migration, liquidation)
+	sweeps = f.waitForSweeps(2, isKnown)
+	require.ElementsMatch(t, []wire.OutPoint{bitcointest.GetOutpoint(migration, 0), bitcointest.GetOutpoint(liquidation, 1)},
+		[]wire.OutPoint{sweeps[0].TxIn[0].PreviousOutPoint, sweeps[1].TxIn[0].PreviousOutPoint})
+	f.mineBlock(sweeps...)
+	require.Equal(t, 2, waitForResult().RecoveredCount)
+}
+
 func TestNextRunRepeatsNoSearchAndOneBadFileStopsNoOtherSweep(t *testing.T) {
 	f := newFixture(t)
 	f.mineBlock(f.buildDeposits(2))
