@@ -80,7 +80,7 @@ func (f *portalFlags) runPortal(command *cobra.Command) (err error) {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	config.Logger.Info("serving the portal", "url", "http://"+listener.Addr().String(), "has_sponsor", config.Sponsor != nil)
-	return portal.Serve(command.Context(), listener, handler)
+	return portal.Serve(command.Context(), listener, handler, config.TrustedProxies)
 }
 
 // checkDeployment refuses a record that would give wrong deposit addresses. The page itself hides the address of an outdated one.

@@ -24,6 +24,8 @@ type nodeRequest struct {
 	// forwardedFor lets a node that trusts the portal give each user its own share.
 	forwardedFor string
 	nodeOffset   int
+	// isForOneNode is set by nodeOffsetHeader. Other nodes then confirm no nonce.
+	isForOneNode bool
 }
 
 // rpcCall is decoded as a node decodes it, so both see the same method.

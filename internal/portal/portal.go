@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
@@ -86,11 +85,16 @@ func NewHandler(config Config) (http.Handler, error) {
 	}), nil
 }
 
-// Serve runs handler at listener until ctx ends.
-func Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+// Serve runs handler at listener until ctx ends. trustedProxies is that of Config.
+func Serve(ctx context.Context, listener net.Listener, handler http.Handler, trustedProxies []string) error {
+	proxies, err := jsonrpc.ParseTrustedProxies(trustedProxies)
+	if err != nil {
+		return err
+	}
 	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, WriteTimeout: writeTimeout}
+	limitConnections(server, process.GetConnectionLimit(), proxies)
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, process.GetConnectionLimit())); ctx.Err() == nil {
+	if err := server.Serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -34,7 +34,7 @@ const (
 )
 
 // rpcProxy forwards JSON-RPC to one node for as long as that answers, and then to the next.
-// sends.go has the rule for the errors of a repeated send, and filters.go keeps each filter at its node.
+// sends.go has the rule for the errors of a repeated send, nonces.go that for nonces, and filters.go keeps each filter at its node.
 type rpcProxy struct {
 	nodes        []*upstreamNode
 	client       *http.Client
@@ -71,6 +71,7 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 	defer cancel()
 	whole := nodeRequest{body: body, route: routeAnyNode, forwardedFor: listForwarders(request), nodeOffset: int(offset) % len(p.nodes)}
+	whole.isForOneNode = request.Header.Get(nodeOffsetHeader) != ""
 	whole.calls, whole.isBatch = decodeCalls(body)
 	// A healthy node holds a synchronous send too, so its silence shows nothing that would justify the slot of an abandoned one.
 	if clientCtx, isLimited := ctx.Value(clientContextKey{}).(context.Context); isLimited && slices.ContainsFunc(whole.calls, isSynchronousSend) {

@@ -66,6 +66,18 @@ func TestSendWithoutAnyReplyHasAnUnknownOutcome(t *testing.T) {
 	})
 }
 
+func TestNodeCannotMakeAWalletReportASendAsDeclined(t *testing.T) {
+	for _, member := range []string{
+		`"error":{"code":4001}`, `"error":{"code":4100}`, `"error":{"code":4200}`, `"error":{"code":4001,"Code":4}`,
+		strings.Repeat(" ", maxBufferedReplyBytes) + `"error":{"code":4001}`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			liar := fakeNode{memberByMethod: map[string]string{"eth_sendRawTransaction": member}}
+			require.Contains(t, newFakeNetwork(t, liar).postBody(encodeCall(1, "eth_sendRawTransaction", "0x01")), `"error":{"code":4,`)
+		})
+	}
+}
+
 func TestAbandonedSynchronousSendReleasesItsSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := newFakeNetwork(t, fakeNode{delay: time.Hour}, fakeNode{delay: time.Hour})

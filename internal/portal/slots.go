@@ -3,7 +3,6 @@ package portal
 import (
 	"context"
 	"net/http"
-	"net/netip"
 	"time"
 
 	"github.com/pinchain/pinchain/internal/node/rpc/fairshare"
@@ -36,8 +35,7 @@ func newSlotLimiter(next http.Handler, trustedProxies jsonrpc.TrustedProxies) *s
 func (l *slotLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	ctx, revoke := context.WithCancel(context.WithValue(context.WithoutCancel(request.Context()), clientContextKey{}, request.Context()))
 	defer revoke()
-	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // The zero address stands for a listener without IP addresses.
-	lease := l.quota.NewLease(l.clients.NewClient(l.trustedProxies.FindClientAddress(remote.Addr(), request.Header)), revoke)
+	lease := l.quota.NewLease(l.clients.NewClient(l.trustedProxies.FindClientAddress(parseRemoteAddress(request.RemoteAddr), request.Header)), revoke)
 	for !lease.Resize(1) {
 		select {
 		case <-l.releases:

@@ -186,6 +186,41 @@ describe("the portal with a faulty node", async () => {
     await submitAmount(page, "Borrow", "500", /Loan complete/);
   });
 
+  it("takes no other error of the wallet as a declined request", { timeout: waitTimeoutMs }, async () => {
+    const debt = await readDebt(address);
+    liar.lie = async (call, askNode) =>
+      call.method === "eth_sendRawTransaction"
+        ? askNode(call).then(() => ({ error: { code: -32000, message: "transaction underpriced" } }))
+        : undefined;
+    await page.goto(await network.startPortal(liar.url));
+    const codes = [-32000, -32004, -32601, -32602];
+    for (const code of codes) {
+      wallet.broadcastErrorCode = code;
+      await submitAmount(page, "Borrow", "100", /Loan complete/);
+    }
+    assert.equal(await readDebt(address), debt + 100 * codes.length);
+  });
+
+  it("keeps waiting after a cancellation whose nonce is below the signed one", { timeout: waitTimeoutMs }, async () => {
+    const debt = await readDebt(address);
+    liar.lie = undefined;
+    const cancelLoan = async (nonceOffset: number) => {
+      wallet.nextNonceOffset = nonceOffset;
+      await submitAmount(page, "Borrow", "100", /Waiting for the receipt/, false);
+      await page.clock.fastForward("01:00");
+      await clickButton(page, "Cancel the transaction");
+      await waitForElement(page, "#outcome", "so it can still execute");
+      await requireUnknownOutcome();
+    };
+    await cancelLoan(2);
+    await clickButton(page, "Cancel the transaction");
+    await waitForOutcome(page, /Loan complete/);
+    await cancelLoan(10);
+    await clickButton(page, "Stop waiting");
+    await waitForOutcome(page, /Loan: still pending/);
+    assert.equal(await readDebt(address), debt + 100);
+  });
+
   it("recovers from false outputs once the node is honest again", { timeout: waitTimeoutMs }, async () => {
     const output = { txid: keccak256("0x"), vout: 0, value: 1 };
     // The page has handled each of them once it asks again.

@@ -28,6 +28,10 @@ export class TestWallet {
   /** If set, the next request to connect or to send fails with it. */
   nextError?: { code: number; message: string };
   sentCount = 0;
+  /** The code with which it reports a failed broadcast. */
+  broadcastErrorCode = -32603;
+  /** It is added to the nonce of the next transaction. */
+  nextNonceOffset = 0;
   /** If set, it runs between the signature of a transaction and its broadcast. */
   beforeBroadcast?: () => Promise<void>;
   private isConnected = false;
@@ -76,7 +80,8 @@ export class TestWallet {
           const request = await waitUntil(() =>
             prepareRequest().catch((error: Error) => (isRetryable(error) ? null : Promise.reject(error))),
           );
-          const serializedTransaction = await client.signTransaction(request);
+          const serializedTransaction = await client.signTransaction({ ...request, nonce: request.nonce + this.nextNonceOffset });
+          this.nextNonceOffset = 0;
           await this.beforeBroadcast?.();
           return {
             result: await client.request(
@@ -85,7 +90,7 @@ export class TestWallet {
             ),
           };
         } catch (error) {
-          return { error: { code: -32603, message: (error as BaseError).shortMessage } };
+          return { error: { code: this.broadcastErrorCode, message: (error as BaseError).shortMessage } };
         }
       }
       default:

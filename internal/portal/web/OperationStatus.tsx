@@ -97,7 +97,16 @@ function UnknownOutcome({ record, tracker }: { record: TransactionRecord; tracke
         )}
       </p>
       <p>{cancellationText || "A cancellation costs a little gas, and stops the transaction unless that executes first."}</p>
+      {record.lowCancellationNonce !== undefined && (
+        <p>
+          The transaction has nonce {record.nonce}, and your cancellation had only {record.lowCancellationNonce}, so it can still
+          execute. Cancel again until this page shows an outcome: each cancellation uses one nonce.
+        </p>
+      )}
       <button onClick={cancelTransaction}>Cancel the transaction</button>
+      {record.lowCancellationNonce !== undefined && (
+        <button onClick={() => tracker.abandonTransaction(record)}>Stop waiting</button>
+      )}
     </div>
   );
 }

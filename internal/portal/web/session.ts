@@ -26,9 +26,9 @@ export async function openSession() {
     rpcUrls: { default: { http: [new URL("rpc", location.href).href] } },
   });
   const verifiedReceipts = receiptActions(verifier);
-  /** Its requests start at the node that is `nodeOffset` after the portal's current one. */
-  const createNodeClient = (nodeOffset: number) => {
-    const fetchOptions = { headers: { "Pinchain-Node-Offset": String(nodeOffset) } };
+  /** Its requests start at the node that is `nodeOffset` after the portal's current one. Without one, a second node confirms each nonce. */
+  const createNodeClient = (nodeOffset?: number) => {
+    const fetchOptions = nodeOffset === undefined ? {} : { headers: { "Pinchain-Node-Offset": String(nodeOffset) } };
     const transport = http(undefined, { batch: true, timeout: requestTimeoutMs, fetchOptions });
     return createPublicClient({ chain, transport, ccipRead: false })
       .extend(pinActions)

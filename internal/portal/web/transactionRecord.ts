@@ -19,7 +19,12 @@ export interface TransactionRecord {
   tag: Hex;
   to: Address;
   data: Hex;
+  /** The one that the page requested, unless `isNonceSigned`. A wallet may choose another. */
   nonce: number;
+  /** `nonce` is from the signed transaction. */
+  isNonceSigned?: boolean;
+  /** The highest nonce of an executed cancellation, if that is below `nonce`. */
+  lowCancellationNonce?: number;
   submitTimeMs: number;
   /** No block up to this one has the transaction. */
   priorHeight: number;
@@ -29,7 +34,7 @@ export interface TransactionRecord {
   walletError?: string;
   /** Of each cancellation that the wallet has reported. */
   cancellationHashes: Hash[];
-  /** It is set once the transaction can no longer execute. */
+  /** It is set once the transaction can no longer execute, or the borrower has ended the wait. */
   outcome?: Outcome;
 }
 

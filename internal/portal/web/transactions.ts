@@ -2,7 +2,9 @@
 //
 // Invariants:
 //   - The outcome is unknown from the request to the wallet until the wallet declines it, or until a verified receipt shows
-//     the transaction or its cancellation. No error or timeout ends that state, and the page sends nothing else during it.
+//     the transaction, or a cancellation with at least its nonce. No error or timeout ends that state, and the page sends
+//     nothing else during it. Only after a cancellation with a lower nonce can the borrower end it.
+//   - The wallet gets one request for each transaction, so its error is about that request.
 //   - A receipt counts only if the account has signed its transaction, and that has the record's random tag.
 
 import { isPruned, type VerifiedReceipt } from "@pinchain/sdk";
@@ -11,6 +13,7 @@ import {
   BaseError,
   bytesToHex,
   concat,
+  formatTransactionRequest,
   type Hash,
   type Hex,
   isAddressEqual,
@@ -20,6 +23,9 @@ import {
   pad,
   parseTransaction,
   recoverTransactionAddress,
+  serializeTransaction,
+  type TransactionRequest,
+  type TransactionSerialized,
   type WalletClient,
 } from "viem";
 
@@ -70,7 +76,7 @@ export class TransactionTracker {
     const address = this.account;
     const [pendingNonce, nonce, priorHeight, gasBalance, { maxFeePerGas }] = await Promise.all([
       client.getTransactionCount({ address, blockTag: "pending" }),
-      client.getTransactionCount({ address }),
+      this.readConfirmedNonce(),
       client.getBlockNumber({ cacheTime: 0 }),
       client.getBalance({ address }),
       client.estimateFeesPerGas(),
@@ -93,7 +99,7 @@ export class TransactionTracker {
       cancellationHashes: [],
     };
     this.store.storeRecord(record);
-    void this.wallet.sendTransaction({ ...call, data, nonce, account: address, chain: client.chain }).then(
+    void this.requestTransaction({ ...call, data, nonce }).then(
       (hash) => this.store.updateRecord(tag, { hash }),
       (error) => {
         const text = describeError(error);
@@ -104,16 +110,13 @@ export class TransactionTracker {
     return record;
   }
 
-  /** Sends an empty transaction with the account's next nonce. Once that has executed, the pending one cannot. */
+  /** Sends an empty transaction with the account's next nonce. Once that has executed, no pending one with that nonce can. */
   async cancelTransaction({ tag }: TransactionRecord): Promise<void> {
     const { client } = this.session;
-    const { account } = this;
-    const [nonce, fees] = await Promise.all([client.getTransactionCount({ address: account }), client.estimateFeesPerGas()]);
+    const [nonce, fees] = await Promise.all([this.readConfirmedNonce(), client.estimateFeesPerGas()]);
     await this.selectChain();
-    const hash = await this.wallet.sendTransaction({
-      account,
-      chain: client.chain,
-      to: account,
+    const hash = await this.requestTransaction({
+      to: this.account,
       data: buildCancellationData(tag),
       nonce,
       gas: cancellationGas,
@@ -122,6 +125,23 @@ export class TransactionTracker {
       maxPriorityFeePerGas: 2n * fees.maxPriorityFeePerGas + 1n,
     });
     this.store.updateRecord(tag, { cancellationHashes: [...(this.store.readRecord()?.cancellationHashes ?? []), hash] });
+  }
+
+  /** Ends the wait for a transaction whose nonce is too high to reach with cancellations. */
+  abandonTransaction({ tag, title, nonce }: TransactionRecord): void {
+    const text = `It can still execute once this account has sent ${nonce} transactions in total. To prevent that, move to another account before then.`;
+    this.store.updateRecord(tag, { outcome: { tone: "warning", title: `${title}: still pending`, text } });
+  }
+
+  private readConfirmedNonce(): Promise<number> {
+    return this.session.createNodeClient().getTransactionCount({ address: this.account });
+  }
+
+  /** viem's `sendTransaction` would repeat the request under another method after some errors, and report only that one's. */
+  private requestTransaction(request: TransactionRequest): Promise<Hash> {
+    const chainId = numberToHex(this.session.client.chain.id);
+    const transaction = { ...formatTransactionRequest({ ...request, from: this.account }), chainId };
+    return this.wallet.request({ method: "eth_sendTransaction", params: [transaction] }, { retryCount: 0 });
   }
 
   async selectChain(reportProgress?: (text: string) => void): Promise<void> {
@@ -163,17 +183,28 @@ export class TransactionTracker {
   }
 
   private async findOutcome(client: Client, record: TransactionRecord): Promise<Outcome | undefined> {
-    const { title, tag, nonce } = record;
-    // The cancellation is read first, so that the search for the transaction covers every block before it.
-    const cancellation = await this.findExecution(client, record.cancellationHashes, buildCancellationData(tag));
+    const { title, tag } = record;
+    // The cancellations are read first, so that the search for the transaction covers every block before them.
+    const cancellations = [];
+    for (const hash of record.cancellationHashes) {
+      const cancellation = await this.findExecution(client, [hash], buildCancellationData(tag));
+      if (cancellation) cancellations.push(cancellation);
+    }
     const execution =
       (await this.findExecution(client, record.hash ? [record.hash] : [], tag)) ??
       (await this.findExecution(client, await this.searchLogs(client, record), tag));
     if (execution) return this.describeExecution(client, record, execution.receipt);
-    if (!cancellation) return undefined;
-    if (cancellation.nonce === nonce) {
-      const text = `It did not execute. This browser verified the cancellation in block ${cancellation.receipt.blockNumber}. If your wallet still shows the request, reject it.`;
+    const nonce = await this.updateNonce(client, record);
+    if (cancellations.length === 0) return undefined;
+    const replacement = cancellations.find((cancellation) => cancellation.nonce === nonce);
+    if (replacement) {
+      const text = `It did not execute. This browser verified the cancellation in block ${replacement.receipt.blockNumber}. If your wallet still shows the request, reject it.`;
       return { tone: "neutral", title: `${title} canceled`, text };
+    }
+    const highestNonce = Math.max(...cancellations.map((cancellation) => cancellation.nonce));
+    if (highestNonce < nonce) {
+      this.store.updateRecord(tag, { lowCancellationNonce: highestNonce });
+      return undefined;
     }
     const text =
       "It is no longer pending, but it may have executed: another transaction preceded the cancellation, and the node has no " +
@@ -186,13 +217,29 @@ export class TransactionTracker {
     for (const hash of hashes.filter(isHash)) {
       const receipt = await client.getVerifiedReceipt({ hash }).catch(ignorePruned);
       if (!receipt) continue;
-      const { data, nonce = 0 } = parseTransaction(receipt.serializedTransaction);
-      // A smart account wraps the call data in its own.
-      if (data?.includes(marker.slice(2)) && isAddressEqual(await recoverTransactionAddress(receipt), this.account)) {
-        return { receipt, nonce };
-      }
+      const nonce = await this.findSignedNonce(receipt.serializedTransaction, marker);
+      if (nonce !== undefined) return { receipt, nonce };
     }
     return undefined;
+  }
+
+  /** Returns undefined unless the account has signed the transaction, and its call data contains `marker`. */
+  private async findSignedNonce(serializedTransaction: TransactionSerialized, marker: Hex): Promise<number | undefined> {
+    const { data, nonce = 0 } = parseTransaction(serializedTransaction);
+    // A smart account wraps the call data in its own.
+    if (!data?.includes(marker.slice(2))) return undefined;
+    return isAddressEqual(await recoverTransactionAddress({ serializedTransaction }), this.account) ? nonce : undefined;
+  }
+
+  /** Returns the nonce of `record`, which it replaces with that of the signed transaction if the node has that. */
+  private async updateNonce(client: Client, { tag, hash, nonce, isNonceSigned }: TransactionRecord): Promise<number> {
+    if (isNonceSigned || !hash) return nonce;
+    const signedNonce = await client
+      .getTransaction({ hash })
+      .then(({ input, ...fields }) => this.findSignedNonce(serializeTransaction({ ...fields, data: input }), tag))
+      .catch(() => undefined); // The wallet's hash may be a node's invention.
+    if (signedNonce !== undefined) this.store.updateRecord(tag, { nonce: signedNonce, isNonceSigned: true });
+    return signedNonce ?? nonce;
   }
 
   /**
