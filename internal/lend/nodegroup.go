@@ -104,6 +104,12 @@ func (g *NodeGroup) StorageAt(ctx context.Context, account common.Address, key c
 	return QueryAnyNode(ctx, g, func(ctx context.Context, node Node) ([]byte, error) { return node.StorageAt(ctx, account, key, number) })
 }
 
+// PreferNextNode makes the reads of r start at another member, if its node is a NodeGroup.
+func (r *Reader) PreferNextNode() {
+	group := toGroup(r.node)
+	group.preferredIndex.Store((group.preferredIndex.Load() + 1) % int64(len(group.members)))
+}
+
 func (g *NodeGroup) getGroup() *NodeGroup { return g }
 
 // toGroup returns the NodeGroup that node is or embeds, or else a group of only node.

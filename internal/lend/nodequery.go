@@ -243,3 +243,9 @@ func CollectAnswers[Result any](ctx context.Context, r *Reader, query func(conte
 	}
 	return p.results, nil
 }
+
+// PollAnswers is CollectAnswers for a caller that must go on with one node. So all results may come from liars.
+func PollAnswers[Result any](ctx context.Context, r *Reader, query func(context.Context, *Reader) (Result, error)) ([]Result, error) {
+	deployment := r.Deployment
+	return pollNodes(ctx, r.node, func(ctx context.Context, node Node) (Result, error) { return query(ctx, NewReader(node, deployment)) })
+}

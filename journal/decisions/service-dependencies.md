@@ -19,7 +19,7 @@ The table comes from reading the code. A cell with * was wrong, and now has a te
 | Signer | Requester | | Idle connections are replaced* | A request expires* | Only custodians are served* |
 | Signer | Disk, clock, record | A failed write refuses the payment, and is reported | | `outdated deployment record`* | Damage stops it*; a clock step changes nothing* |
 | Price feed | Source | Goes on; else the round fails. A dead connection is replaced.* | Dropped after 10 s | Dropped* | Outvoted, or the round fails* |
-| Price feed | Pinchain node | The round fails | A round of over a minute is a problem* | The next report fails | A report needs a verified receipt |
+| Price feed | Pinchain node | The round fails | A round of over a minute is a problem* | The next report fails | A report needs a verified receipt. [Outvoted](../bugs/lending/one-node-controls-feeds.md)* |
 | Price feed | Other feeds | The price is stale | | The same | The price differs*, or is disputed* |
 | Liquidator | Pinchain node | The round fails | A round of over a minute is a problem* | No new block* | Costs gas, and refusals are a problem* |
 | Liquidator | Price, tokens, gas | Too low a balance; `no gas`* | | The price is stale* | Trusted |
@@ -29,5 +29,4 @@ The table comes from reading the code. A cell with * was wrong, and now has a te
 **Cells that stay open.**
 
 - A key store or a signer that has died shows only at the next payment, apart from the monitoring of the signer's own port. A test signature would need a PSBT that a device with a policy accepts.
-- A node that keeps producing blocks, but omits one position from both its logs and its pages, hides that position from a liquidator that reads from it. The custodian's `liquidatable_positions` comes from its own nodes.
 - A source that repeats an old price with small changes and no timestamp looks fresh.

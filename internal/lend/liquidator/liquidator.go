@@ -1,7 +1,7 @@
 // Package liquidator seizes the deposits of liquidatable positions, with the tokens of one account.
 //
 // It keeps a copy of the loan book in memory only, so a restart loses nothing. The reads are not verified: the contract checks
-// every seizure, so a lying node can cost only gas and time.
+// every seizure, so a lying node can cost only gas, and the time of one sweep.
 package liquidator
 
 import (
@@ -67,6 +67,10 @@ type round struct {
 func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 	if l.book == nil {
 		l.book = newBook(l.Client.Reader)
+	}
+	// Each node serves one whole sweep in turn, so none can hide a position or the price for longer.
+	if l.book.isLoaded && l.book.sweepIndex == 0 {
+		l.Client.PreferNextNode()
 	}
 	startTime, wasLoaded, lastHeight := time.Now(), l.book.isLoaded, l.book.height
 	err := l.book.updateLoans(ctx, l.receiptHeight)

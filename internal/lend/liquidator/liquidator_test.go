@@ -16,6 +16,7 @@ import (
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
+	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
 
 func TestWorstPositionsAreLiquidatedFirstWithinTheBalance(t *testing.T) {
@@ -177,6 +178,20 @@ func (f *fixture) addEmptyPositions(count int) {
 }
 
 // The sweep needs two rounds for this book, and the borrowers are in its second part.
+func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
+	f := newFixture(t)
+	f.openLoan(0, 30_000, coin)
+	f.fundLiquidator(100_000)
+	f.setPrice(35_000)
+	group := f.NewGroupWithLiar(lendtest.Lies{ResultsByView: map[string][]any{"getPrice": {lend.NewAmount(50_000), uint64(0)}}}, 1)
+	f.liquidator.Client = lend.NewClient(group, f.operator.Deployment, f.Accounts[0].Key)
+	for range 2 {
+		_, err := f.liquidator.RunRound(t.Context())
+		require.NoError(t, err)
+	}
+	f.requireDepositCounts(0)
+}
+
 func TestLargeBookFollowsEventsAndSweepsForTheRest(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.addEmptyPositions(f.liquidator.ShortenSweep())

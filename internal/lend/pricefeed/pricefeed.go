@@ -49,6 +49,14 @@ type Feed struct {
 	reportTime, divergenceTime time.Time
 	reportCount, failedCount   int
 	isDisputed                 bool
+	lastFeeReport              feeReport
+}
+
+// feeReport has a verified receipt.
+type feeReport struct {
+	feeRate    uint16
+	bounds     lend.FeeRateBounds
+	reportTime time.Time
 }
 
 // RunRound implements service.Loop.RunRound.
@@ -61,23 +69,20 @@ func (f *Feed) RunRound(ctx context.Context) (report service.Report, _ error) {
 		{Name: "reports_total", Value: float64(f.reportCount), Help: "Prices that this process reported."},
 		{Name: "failing_sources", Value: float64(f.failedCount), Help: "Sources without a valid and fresh answer in the last round."},
 	}
-	price, priceErr := f.Client.GetPrice(ctx)
-	parameters, parametersErr := f.Client.GetParameters(ctx)
-	isDisputed, disputeErr := f.Client.IsPriceDisputed(ctx)
-	if readErr := errors.Join(priceErr, parametersErr, disputeErr); readErr != nil {
+	state, readErr := f.readContractState(ctx)
+	if readErr != nil {
 		return report, errors.Join(err, readErr)
 	}
-	units, _ := price.Price.Float64()
-	if f.contractPrice = units / math.Pow10(lend.TokenDecimals); f.reportCount > previousCount {
+	if f.contractPrice = state.price; f.reportCount > previousCount {
 		f.answeredPrice = f.contractPrice
 	}
-	if maxAge := time.Duration(parameters.MaxPriceAge) * time.Second; f.Heartbeat >= maxAge {
+	if maxAge := time.Duration(state.maxAge) * time.Second; f.Heartbeat >= maxAge {
 		report.Problems = append(report.Problems, fmt.Sprintf("the heartbeat of %s is not below the contract's max-price-age of %s", f.Heartbeat, maxAge))
 	}
-	if price.Age > uint64(parameters.MaxPriceAge) {
+	if state.age > state.maxAge {
 		report.Problems = append(report.Problems, "the contract's price is stale: too few feeds report")
 	}
-	if f.isDisputed = isDisputed; isDisputed {
+	if f.isDisputed = state.isDisputed; f.isDisputed {
 		report.Problems = append(report.Problems, "the contract's price is disputed, so loans and liquidations are stopped")
 	}
 	switch {
@@ -139,15 +144,42 @@ func (f *Feed) updateFeeRate(ctx context.Context) error {
 	if len(f.FeeRateSources) == 0 {
 		return nil
 	}
-	median, fetchErr := f.fetchMedian(ctx, sourceGroup{sources: f.FeeRateSources})
-	_, bounds, boundsErr := f.Client.GetFeeRate(ctx)
-	last, reportErr := f.Client.GetFeeRateReport(ctx, f.Client.Address())
-	err := errors.Join(fetchErr, boundsErr, reportErr)
-	if feeRate := uint16(min(max(math.Ceil(median), float64(bounds.Min)), float64(bounds.Max))); err == nil && (feeRate != last.FeeRate || float64(last.Age) >= f.Heartbeat.Seconds()) {
-		_, err = f.Client.SetFeeRate(ctx, feeRate)
+	median, err := f.fetchMedian(ctx, sourceGroup{sources: f.FeeRateSources})
+	if err == nil && f.isFeeReportDue(ctx, median) {
+		err = f.reportFeeRate(ctx, median)
 	}
 	if err != nil {
 		return fmt.Errorf("update the fee rate: %w", err)
 	}
+	return nil
+}
+
+func clampFeeRate(median float64, bounds lend.FeeRateBounds) uint16 {
+	return uint16(min(max(math.Ceil(median), float64(bounds.Min)), float64(bounds.Max)))
+}
+
+// isFeeReportDue lets a node cause a report, as after a change of the bounds, but never suppress one.
+func (f *Feed) isFeeReportDue(ctx context.Context, median float64) bool {
+	own := f.lastFeeReport
+	if time.Since(own.reportTime) >= f.Heartbeat || clampFeeRate(median, own.bounds) != own.feeRate {
+		return true
+	}
+	_, bounds, boundsErr := f.Client.GetFeeRate(ctx)
+	last, reportErr := f.Client.GetFeeRateReport(ctx, f.Client.Address())
+	return boundsErr == nil && reportErr == nil && (clampFeeRate(median, bounds) != last.FeeRate || float64(last.Age) >= f.Heartbeat.Seconds())
+}
+
+// reportFeeRate takes the bounds from a verified receipt, because they decide what it signs.
+func (f *Feed) reportFeeRate(ctx context.Context, median float64) error {
+	f.lastFeeReport = feeReport{} // After an error the transaction may have executed.
+	_, bounds, err := f.Client.NewVerifiedReader().GetFeeRate(ctx)
+	if err != nil {
+		return err
+	}
+	feeRate := clampFeeRate(median, bounds)
+	if _, err := f.Client.SetFeeRate(ctx, feeRate); err != nil {
+		return err
+	}
+	f.lastFeeReport = feeReport{feeRate, bounds, time.Now()}
 	return nil
 }
