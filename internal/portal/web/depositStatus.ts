@@ -113,6 +113,14 @@ export function describeDeposit(deposit: Deposit, snapshot: Snapshot, { external
     const detail = `It is below the minimum of ${formatCoins(minDepositValue)}, so it cannot be collateral.`;
     return { label: "Too small", tone: "warning", detail, canWithdraw: true };
   }
+  const canWithdraw = snapshot.releasesUnclaimedOutputs;
+  if (snapshot.isRetiredByKeyVersion[deposit.keyVersion]) {
+    const detail = "It pays an address whose custodian key is retired, so it cannot be collateral.";
+    return { label: "Old address", tone: "warning", detail, canWithdraw };
+  }
+  if (snapshot.isPaused) {
+    return { label: "Claims paused", tone: "warning", detail: "It can be claimed once lending has resumed.", canWithdraw };
+  }
   if (snapshot.gasBalance === 0n && !canClaimWithGrant(snapshot, deposit.value)) {
     const minValue = computeMinClaimValue(snapshot);
     const grant =

@@ -8,28 +8,49 @@ import { type Address, type Hash, hexToBytes, isHash } from "viem";
 import type { Session } from "./session.js";
 import { readStoredValue, storeValue } from "./storage.js";
 
-const maxPagesPerAddress = 5;
-/** Bounds the reads of one refresh, because anyone can pay dust to an address. */
-const maxOutputsOutsidePosition = 64;
+/** These bound the reads of one refresh, because anyone can pay dust to an address. */
+const maxPagesPerRefresh = 5;
+const maxUnspentOutputs = 64;
+const maxRememberedOutputs = 64;
 
 interface KnownOutput extends Outpoint {
   keyVersion: number;
   /** In satoshis. */
   value: number;
+  /** It is set once the contract has a record of the output. */
+  hasCredit?: boolean;
+}
+
+/** The largest unspent outputs of one address. A pass over all of them can take several refreshes. */
+interface AddressScan {
+  /** It is null at the start of a pass. */
+  cursor: Hash | null;
+  currentOutputs: KnownOutput[];
+  previousOutputs: KnownOutput[];
 }
 
 export type Deposit = Awaited<ReturnType<typeof readDeposits>>["deposits"][number];
 
+const scanByAddress = new Map<string, AddressScan>();
+const compareValues = (first: KnownOutput, second: KnownOutput) => second.value - first.value;
+
+/** Continues the scan of one address. It keeps one output more than the page lists, which shows that there are more. */
 async function listUnspentOutputs({ client }: Session, account: Address, keyVersion: number, block: bigint) {
   const script = client.getDepositAddress({ account, keyVersion });
-  const outputs: KnownOutput[] = [];
-  let cursor: Hash | null = null;
-  for (let pageCount = 0; pageCount === 0 || (cursor && pageCount < maxPagesPerAddress); pageCount++) {
+  const scan = scanByAddress.get(script) ?? { cursor: null, currentOutputs: [], previousOutputs: [] };
+  scanByAddress.delete(script); // After a failure the scan starts again, because a node chooses the cursor.
+  let { cursor, currentOutputs } = scan;
+  for (let pageCount = 0; pageCount === 0 || (cursor && pageCount < maxPagesPerRefresh); pageCount++) {
     const page = await client.listOutputs({ script, cursor, block });
-    outputs.push(...page.outputs.map(({ txid, vout, value }) => ({ txid, vout, keyVersion, value })));
+    const outputs = page.outputs.map(({ txid, vout, value }) => ({ txid, vout, keyVersion, value })).filter(isValidOutput);
+    currentOutputs = [...currentOutputs, ...outputs].sort(compareValues).slice(0, maxUnspentOutputs + 1);
     cursor = page.nextCursor;
   }
-  return outputs.filter(isValidOutput);
+  scanByAddress.set(
+    script,
+    cursor ? { ...scan, cursor, currentOutputs } : { cursor, currentOutputs: [], previousOutputs: currentOutputs },
+  );
+  return cursor ? [...currentOutputs, ...scan.previousOutputs] : currentOutputs;
 }
 
 /** A node chooses the outputs, and the node refuses a whole query that has a malformed one. */
@@ -59,14 +80,15 @@ export async function readDeposits(session: Session, account: Address, inPositio
   const stored = readStoredValue<KnownOutput[]>(storageKey);
   const remembered = Array.isArray(stored) ? stored.filter(isValidOutput) : [];
   const lists = deployment.custodian_keys.map((_, keyVersion) => listUnspentOutputs(session, account, keyVersion, blockNumber));
-  const unspent = (await Promise.all(lists)).flat().sort((first, second) => second.value - first.value);
-  const candidates = removeDuplicates([...inPosition, ...unspent, ...remembered]);
-  const selected = candidates.slice(0, inPosition.length + maxOutputsOutsidePosition);
+  const unspent = removeDuplicates([...inPosition, ...(await Promise.all(lists)).flat().sort(compareValues)]);
+  const listed = unspent.slice(0, inPosition.length + maxUnspentOutputs);
+  // Dust displaces no payout and no liquidation.
+  const ranked = [...remembered.filter(({ hasCredit }) => hasCredit), ...remembered.toSorted(compareValues)];
+  const selected = removeDuplicates([...listed, ...ranked]).slice(0, listed.length + maxRememberedOutputs);
   const rememberedIds = remembered.map(computeOutputId);
   selected.sort(
     (first, second) => rememberedIds.indexOf(computeOutputId(first)) - rememberedIds.indexOf(computeOutputId(second)),
   );
-  storeValue(storageKey, selected);
 
   const readRecords = async (outpoint: Outpoint) => {
     const credit = await client.getDeposit({ outpoint, blockNumber });
@@ -85,6 +107,10 @@ export async function readDeposits(session: Session, account: Address, inPositio
     client.getOutputs({ outpoints: selected, block: blockNumber }),
     Promise.all(selected.map(readRecords)),
   ]);
+  storeValue(
+    storageKey,
+    selected.map((known, index) => ({ ...known, hasCredit: records[index].credit !== null })),
+  );
   return {
     deposits: selected.map((known, index) => ({
       ...known,
@@ -92,6 +118,6 @@ export async function readDeposits(session: Session, account: Address, inPositio
       output: outputs[index],
       ...records[index],
     })),
-    hasUnlistedOutputs: removeDuplicates([...inPosition, ...unspent]).length > selected.length,
+    hasUnlistedOutputs: unspent.length > listed.length,
   };
 }

@@ -41,6 +41,7 @@ export async function readSnapshot(session: Session, account: Address) {
     { movedAt },
     [{ timestampMs }],
     [minConfirmations, isPriceDisputed],
+    isRetiredByKeyVersion,
   ] = await Promise.all([
     lend.getPosition([account], atBlock),
     lend.getParameters(atBlock),
@@ -58,6 +59,7 @@ export async function readSnapshot(session: Session, account: Address) {
     version === contractVersion
       ? version4Values
       : Promise.all([lend.getMinConfirmations(atBlock), lend.isPriceDisputed(atBlock)]),
+    Promise.all(session.deployment.custodian_keys.map((_, index) => lend.isKeyRetired([index], atBlock))),
   ]);
   const inPosition = position.deposits.map((deposit) => ({
     txid: deposit.txid,
@@ -82,6 +84,9 @@ export async function readSnapshot(session: Session, account: Address) {
     /** What the pool's balance and the debt ceiling leave for a new loan. */
     lendableAmount: vault.terms.debtCeiling > 0n && belowCeiling < vault.poolBalance ? belowCeiling : vault.poolBalance,
     isPaused,
+    isRetiredByKeyVersion,
+    /** Whether the contract releases an output that it refuses to credit, and not only one below the minimum. */
+    releasesUnclaimedOutputs: version > contractVersion,
     /** Whether the portal's deployment record has the contract's newest custodian key. */
     hasNewestKey: keyVersion < session.deployment.custodian_keys.length,
     isRegistered: registration.isRegistered,
