@@ -47,13 +47,10 @@ func listOfferedEpochs(first *protocol.Network, laterEnds []*protocol.EpochEnd) 
 }
 
 // listParticipants returns the validators that the operator has not named as absent.
-func (s *Service) listParticipants() (participants []quorum.ValidatorIndex) {
-	for index := range quorum.ValidatorIndex(len(s.config.Network.Validators)) {
-		if s.config.Restore == nil || !slices.Contains(s.config.Restore.AbsentPeers, index) {
-			participants = append(participants, index)
-		}
-	}
-	return participants
+func (s *Service) listParticipants() []quorum.ValidatorIndex {
+	return slices.DeleteFunc(listValidators(s.config.Network), func(index quorum.ValidatorIndex) bool {
+		return s.config.Restore != nil && slices.Contains(s.config.Restore.AbsentPeers, index)
+	})
 }
 
 func (s *Service) isParticipantAddress(address string) bool {
@@ -68,7 +65,7 @@ func (s *Service) isDiscardedByRestore(next *protocol.Network, laterEnds []*prot
 		return false
 	}
 	epochs := listOfferedEpochs(next, laterEnds)
-	return s.intersectsEveryQuorum(s.listParticipants(), epochs[len(epochs)-1])
+	return intersectsEveryQuorum(s.config.Network, s.listParticipants(), epochs[len(epochs)-1])
 }
 
 // containsEnds reports whether ends, which are not empty, add nothing to c. c may be nil.
@@ -91,11 +88,10 @@ func (s *Service) resolveConflicts(ctx context.Context) {
 			running = append(running, s.config.Self)
 		}
 		switch hasQuorum := len(running) >= s.config.Network.ValidatorSet.Quorum(); {
-		case hasQuorum && s.intersectsEveryQuorum(running, last):
+		case hasQuorum && intersectsEveryQuorum(s.config.Network, running, last),
+			s.config.Restore == nil && s.isDenied(make(survey), latest.epochs): // A follower is connected only to its upstreams.
 			resolved = latest
-			s.config.Logger.Warn("ignoring a change that a restore of the whole network has discarded: stop the node that offers it, "+
-				"move its data_directory, derived_directory and key.json.epochs aside, and restart it",
-				"discarded_epoch", last.Epoch(), "change_height", latest.epochs[0].GetParentPayload().Height)
+			s.warnOfDiscardedChange(latest.epochs)
 		case hasQuorum || isCurrent || s.config.Restore == nil:
 			s.reportFailure(latest.err)
 			return
@@ -105,12 +101,19 @@ func (s *Service) resolveConflicts(ctx context.Context) {
 	}
 }
 
-// intersectsEveryQuorum reports whether every quorum of other has one of running, which are validators of this node's epoch.
+// warnOfDiscardedChange takes the epochs that follow the discarded end.
+func (s *Service) warnOfDiscardedChange(epochs []*protocol.Network) {
+	s.config.Logger.Warn("ignoring a change that a restore of the whole network has discarded: stop the node that offers it, "+
+		"move its data_directory, derived_directory and key.json.epochs aside, and restart it",
+		"discarded_epoch", epochs[len(epochs)-1].Epoch(), "change_height", epochs[0].GetParentPayload().Height)
+}
+
+// intersectsEveryQuorum reports whether every quorum of other has one of running, which are validators of network.
 // An honest validator never returns from a later epoch, so more than f of other's validators have then lost their data, or lie.
-func (s *Service) intersectsEveryQuorum(running []quorum.ValidatorIndex, other *protocol.Network) bool {
+func intersectsEveryQuorum(network *protocol.Network, running []quorum.ValidatorIndex, other *protocol.Network) bool {
 	remainingCount := other.ValidatorSet.Size()
 	for _, index := range running {
-		if findIdentityKey(other, s.config.Network.Validators[index].IdentityKey) >= 0 {
+		if findIdentityKey(other, network.Validators[index].IdentityKey) >= 0 {
 			remainingCount--
 		}
 	}

@@ -43,14 +43,18 @@ type publicRequest struct {
 	Ends      []*protocol.EpochEnd
 	Challenge *challenge `rlp:"nil"`
 	// OpenChallenge asks a validator to sign that its epoch is open. It excludes Challenge.
-	OpenChallenge *challenge `rlp:"optional"`
+	OpenChallenge *challenge `rlp:"nil,optional"`
+	// HistoryChallenge asks for a signed historyClaim. It excludes Ends and the other challenges.
+	HistoryChallenge *challenge `rlp:"optional"`
 }
 
 type publicReply struct {
 	Status NodeStatus
 	Ends   []*protocol.EpochEnd
-	// Signature answers publicRequest.Challenge or OpenChallenge.
+	// Signature answers the challenge of the request.
 	Signature []byte
+	// History is set, and Status and Ends are zero, in the answer to publicRequest.HistoryChallenge.
+	History *historyClaim `rlp:"optional"`
 }
 
 // listEnds returns the ends from that of epoch on, as far as they fit one message.
@@ -79,6 +83,9 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 	request, err := decodeMessage[publicRequest](encoding)
 	if err != nil {
 		return nil, err
+	}
+	if request.HistoryChallenge != nil {
+		return protocol.MustEncodeRLP(s.signHistoryClaim(*request.HistoryChallenge)), nil
 	}
 	if request.Epoch > s.config.Network.Epoch() {
 		s.isLaterEpochClaimed.Store(true)

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -91,13 +92,16 @@ type Service struct {
 	failure chan error
 	// conflict is the latest one, or nil.
 	conflict watch.Value[*conflict]
+	// lastDenial is nil until q validators have denied an end that does not contradict the log.
+	lastDenial     atomic.Pointer[denial]
+	denialWarnings rate.Sometimes
 }
 
 // New registers with config.Mesh, which must not run yet. previous is the service of an earlier epoch, or nil.
 func New(config Config, previous *Service) *Service {
 	validatorCount := config.Network.ValidatorSet.Size()
 	s := &Service{memory: new(memory), changePool: newChangePool(config), config: config, notices: make(chan struct{}, validatorCount), failure: make(chan error, 1)}
-	s.probes = make(chan struct{}, 1)
+	s.probes, s.denialWarnings.Interval = make(chan struct{}, 1), time.Minute
 	s.longReplies = rate.NewLimiter(longRepliesPerSecond, longRepliesPerSecond)
 	s.offeredEnds = rate.NewLimiter(offeredEndsPerSecond, offeredEndsPerSecond)
 	if previous != nil {

@@ -74,12 +74,19 @@ func newService(t testing.TB, genesis *protocol.Network, ends []*protocol.EpochE
 	return New(config, nil)
 }
 
+// startMesh runs the mesh of s until the test ends.
+func startMesh(t *testing.T, s *Service) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { assert.NoError(t, s.config.Mesh.Run(t.Context())) })
+}
+
 // startService runs s and its mesh until the test ends, and returns the channel for the result of Run.
 func startService(t *testing.T, s *Service) <-chan error {
+	startMesh(t, s)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	result := make(chan error, 1)
-	running.Go(func() { assert.NoError(t, s.config.Mesh.Run(t.Context())) })
 	running.Go(func() { result <- s.Run(t.Context()) })
 	return result
 }
@@ -278,6 +285,7 @@ func FuzzMessages(f *testing.F) {
 	next := fixture.EndEpoch(f, 5, fixture.Keys).Network
 	f.Add(protocol.MustEncodeRLP(&publicRequest{Epoch: 1<<32 - 1, Ends: []*protocol.EpochEnd{next.PreviousEnd}, Challenge: &challenge{}}))
 	f.Add(protocol.MustEncodeRLP(&publicRequest{OpenChallenge: newChallenge(fixture.Network.Validators[0].IdentityKey)}))
+	f.Add(protocol.MustEncodeRLP(&publicRequest{HistoryChallenge: newChallenge(fixture.Network.Validators[0].IdentityKey)}))
 	f.Add(protocol.MustEncodeRLP(&endReply{End: next.PreviousEnd}))
 	f.Add(protocol.MustEncodeRLP(next.GetParentPayload().Change))
 	f.Fuzz(func(t *testing.T, message []byte) {
