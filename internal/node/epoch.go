@@ -193,6 +193,7 @@ func (v *validator) wireProber(e *epoch) error {
 	e.prober = readiness.NewProber(readiness.ProberConfig{
 		Network: e.network, Self: e.self, Identity: e.keys.Identity, Mesh: e.mesh, Monitor: v.readiness,
 		GetTopology: e.collectors.GetTopology, GetFinalized: v.payloads.Last().Load, GetPayloadHash: v.getExecutedPayloadHash, Logger: v.getLogger("readiness"),
+		GetLastBlock: v.getLastBlock, FindRecordedBlock: v.chain.FindRecordedBlock,
 		WatchVotedHeight: func() (consensus.VotedHeight, <-chan struct{}) { return e.engine.WatchVotedHeight() },
 	})
 	return nil

@@ -194,6 +194,11 @@ func (v *validator) watchExecutedHeight() (protocol.Height, <-chan struct{}) {
 	return head.Height(), changed
 }
 
+func (v *validator) getLastBlock() protocol.Checkpoint {
+	head := v.chain.Head().Load()
+	return protocol.Checkpoint{Height: head.Height(), BlockHash: head.Hash()}
+}
+
 func (v *validator) getExecutedHeader(height protocol.Height) (*types.Header, error) {
 	header, err := v.chain.GetHeader(height)
 	if err != nil {

@@ -15,6 +15,9 @@ type payloadRef struct {
 	Hash   common.Hash
 }
 
+// blockRef identifies an executed block.
+type blockRef payloadRef
+
 // matchesHistory reports whether the quorum in proof, which answers r, extends this follower's chain.
 // votedHeight is the highest in proof. The node must have executed it.
 func (p *Prober) matchesHistory(r *round, proof *heightProof, votedHeight protocol.Height) bool {
@@ -31,17 +34,33 @@ func (p *Prober) matchesHistory(r *round, proof *heightProof, votedHeight protoc
 }
 
 // countForeignPayloads returns the number of replies whose last payload is at an executed height, but is not known to be in this node's chain.
+// A validator that is catching up can name a payload that this node has pruned. Its last block then decides, whose hash the state records.
 func (p *Prober) countForeignPayloads(replies []signedHeight) (foreignCount int) {
-	executedHeight, isForeignByRef := p.config.Monitor.config.GetExecutedHeight(), make(map[payloadRef]bool)
+	executedHeight, ownHashByHeight := p.config.Monitor.config.GetExecutedHeight(), make(map[protocol.Height]common.Hash)
 	for _, reply := range replies {
 		ref := reply.LastPayload
-		if _, isKnown := isForeignByRef[ref]; !isKnown && ref.Height > 0 && ref.Height <= executedHeight {
-			hash, err := p.config.GetPayloadHash(ref.Height)
-			isForeignByRef[ref] = err != nil || hash != ref.Hash
+		if ref.Height == 0 || ref.Height > executedHeight {
+			continue
 		}
-		if isForeignByRef[ref] {
+		ownHash, isStored := ownHashByHeight[ref.Height]
+		if !isStored {
+			var err error
+			if ownHash, err = p.config.GetPayloadHash(ref.Height); err == nil {
+				ownHashByHeight[ref.Height], isStored = ownHash, true
+			}
+		}
+		if isStored && ownHash != ref.Hash || !isStored && !p.isBlockRecorded(reply.LastBlock) {
 			foreignCount++
 		}
 	}
 	return foreignCount
+}
+
+// isBlockRecorded reports whether block, which may be nil, is the genesis or has its hash in this node's state.
+func (p *Prober) isBlockRecorded(block *blockRef) bool {
+	if block == nil {
+		return false
+	}
+	recorded, err := p.config.FindRecordedBlock(block.Height)
+	return block.Height == 0 || err == nil && *block == blockRef{recorded.Height, recorded.BlockHash}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// maxProbeBytes bounds a probeMessage, and also one signedHeight together with one nonce.
-	maxProbeBytes = 192
+	maxProbeBytes = 240
 	// maxRoundFollowers bounds the followers that one round serves, and so the upload of a relay. Others wait for the next round.
 	maxRoundFollowers = 16
 )
@@ -37,6 +37,8 @@ type heightRequest struct {
 	RoundID common.Hash
 	// NeedsSignature is set if the sender relays the replies to other nodes.
 	NeedsSignature bool
+	// NeedsLastBlock is set if those include a follower.
+	NeedsLastBlock bool `rlp:"optional"`
 }
 
 type heightReply struct {
@@ -49,10 +51,12 @@ type heightReply struct {
 	Signature []byte
 	// IsLagging asks the receiver not to select the sender as its relay.
 	IsLagging bool
+	// LastBlock is the sender's last executed one, if the request needs it.
+	LastBlock *blockRef `rlp:"optional"`
 }
 
 func (r *heightReply) extractSignedHeight(signer quorum.ValidatorIndex) signedHeight {
-	return signedHeight{Signer: signer, VotedHeight: r.VotedHeight, LastPayload: r.LastPayload, Signature: r.Signature}
+	return signedHeight{Signer: signer, VotedHeight: r.VotedHeight, LastPayload: r.LastPayload, Signature: r.Signature, LastBlock: r.LastBlock}
 }
 
 // signedHeight is a reply that a third node can verify. Signature is by the identity key of Signer, over encodeStatement.
@@ -61,10 +65,11 @@ type signedHeight struct {
 	VotedHeight protocol.Height
 	LastPayload payloadRef
 	Signature   []byte
+	LastBlock   *blockRef `rlp:"optional"`
 }
 
 func (s signedHeight) encodeStatement(network *protocol.Network, roundID common.Hash) []byte {
-	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, s.VotedHeight, s.LastPayload})
+	return protocol.MustEncodeRLP([]any{"pinchain/voted-height", network.GenesisHash, network.Epoch(), roundID, s.VotedHeight, s.LastPayload, s.LastBlock})
 }
 
 // heightVerifier checks signed heights. Unlike crypto/ed25519, its library checks a batch, at a quarter of the cost. Single and

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/consensus"
 	"github.com/pinchain/pinchain/internal/node/consensus/collectors"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/platform/watch"
@@ -31,6 +32,7 @@ type probingNode struct {
 	voted       watch.Value[consensus.VotedHeight]
 	finalized   watch.Value[*protocol.SealedPayload]
 	clockOffset watch.Value[time.Duration]
+	pruneLimit  watch.Value[protocol.Height]
 }
 
 // newProbingNode returns a node that has restarted at startHeight. All its peers are near.
@@ -48,8 +50,12 @@ func newProbingNode(t testing.TB, config p2p.Config, startHeight protocol.Height
 	n.Prober = NewProber(ProberConfig{
 		Network: config.Network, Self: config.Self, Identity: config.Identity, Mesh: mesh, Monitor: n.Monitor,
 		WatchVotedHeight: n.voted.Watch, GetFinalized: n.finalized.Load, Logger: slog.New(slog.DiscardHandler),
-		GetPayloadHash: func(protocol.Height) (common.Hash, error) { return common.Hash{}, nil },
-		GetTopology:    func() collectors.Topology { return collectors.Topology{NearPeers: mesh.ListConnectedPeers()} },
+		GetPayloadHash: n.getPayloadHash,
+		GetLastBlock:   func() protocol.Checkpoint { return protocol.Checkpoint{Height: getHeight()} },
+		FindRecordedBlock: func(limit protocol.Height) (protocol.Checkpoint, error) {
+			return protocol.Checkpoint{Height: limit}, nil
+		},
+		GetTopology: func() collectors.Topology { return collectors.Topology{NearPeers: mesh.ListConnectedPeers()} },
 	})
 	return n
 }
@@ -78,6 +84,15 @@ func (n *probingNode) finalizeBlock(height protocol.Height) {
 	payload := new(protocol.SealedPayload)
 	payload.Height = height
 	n.finalized.Store(payload)
+}
+
+func (n *probingNode) pruneBlocks(limit protocol.Height) { n.pruneLimit.Store(limit) }
+
+func (n *probingNode) getPayloadHash(height protocol.Height) (common.Hash, error) {
+	if height <= n.pruneLimit.Load() {
+		return common.Hash{}, gaps.ErrMissing
+	}
+	return common.Hash{}, nil
 }
 
 func voteForBlock(height protocol.Height, nodes ...*probingNode) {

@@ -38,7 +38,11 @@ type ProberConfig struct {
 	GetFinalized func() *protocol.SealedPayload
 	// GetPayloadHash returns the hash of the payload of an executed block.
 	GetPayloadHash func(protocol.Height) (common.Hash, error)
-	Logger         *slog.Logger
+	// GetLastBlock returns the last executed block.
+	GetLastBlock func() protocol.Checkpoint
+	// FindRecordedBlock is that of execution.Chain.
+	FindRecordedBlock func(limit protocol.Height) (protocol.Checkpoint, error)
+	Logger            *slog.Logger
 }
 
 // Prober runs the rounds of one epoch, and answers those of its peers. A round asks the validators for their heights, and
@@ -148,6 +152,7 @@ func (p *Prober) startDirectRound(isPeriodic bool) *round {
 		r.isPeriodic, p.lastPeriodicRound = true, r
 	}
 	request := &heightRequest{RoundID: r.id, NeedsSignature: len(r.requesters) > 0}
+	request.NeedsLastBlock = slices.ContainsFunc(r.requesters, func(requester quorum.ValidatorIndex) bool { return !p.isValidator(requester) })
 	p.mutex.Unlock()
 
 	p.probeChannel.Broadcast(protocol.MustEncodeRLP(&probeMessage{Request: request}))
@@ -168,6 +173,10 @@ func (p *Prober) buildReply(request *heightRequest) *heightReply {
 	if request.NeedsSignature {
 		last := p.config.GetFinalized()
 		reply.LastPayload = payloadRef{last.Height, last.Hash}
+		if request.NeedsLastBlock {
+			block := p.config.GetLastBlock()
+			reply.LastBlock = &blockRef{block.Height, block.BlockHash}
+		}
 		reply.Signature = ed25519.Sign(p.config.Identity, reply.extractSignedHeight(p.config.Self).encodeStatement(p.config.Network, reply.RoundID))
 	}
 	return reply

@@ -57,6 +57,7 @@ func TestFollowerAcceptsOnlyAFreshProofOfAQuorum(t *testing.T) {
 		"other signer":    func(p *heightProof) { p.Replies[2].Signer = 3 },
 		"no signature":    func(p *heightProof) { p.Replies[1].Signature = nil },
 		"lowered height":  func(p *heightProof) { p.Replies[1].VotedHeight = 0 },
+		"other block":     func(p *heightProof) { p.Replies[1].LastBlock = new(blockRef) },
 		"other payload":   func(p *heightProof) { p.Replies[1].LastPayload.Height++ },
 		"other epoch":     func(p *heightProof) { *p = *signProof(fixture.EndEpoch(t, 9, fixture.Keys), 1, p.Nonces...) },
 		"unreached reply": func(p *heightProof) { p.Replies[0] = signHeight(fixture, 0, p.Nonces, 2) },
