@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -31,7 +32,9 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 		return o.checkAppliedChange(ctx, change)
 	}
 	signed, err := combineSignatures(o.Network, change, signatures)
-	if err == nil && !waiver.IsForced {
+	if err == nil && waiver.IsForced {
+		o.prepareJoiners(ctx, change)
+	} else if err == nil {
 		var readiness Readiness
 		if readiness, err = o.ProbeValidators(ctx, change, waiver); err == nil {
 			err = readiness.CheckQuorum()
@@ -62,6 +65,22 @@ func (o *Operator) SubmitChange(ctx context.Context, change *protocol.NetworkCha
 		return fmt.Errorf("epoch %d has not started, but the change may still take effect: %w", change.Epoch, ctx.Err())
 	}
 	return err
+}
+
+// prepareJoiners probes the new validators of a forced change for at most maxPreparationTime, and ignores every failure. Only a probe
+// makes a joiner ask whether the current epoch is open. Without that answer, it could not vote while another validator is down.
+func (o *Operator) prepareJoiners(ctx context.Context, change *protocol.NetworkChange) {
+	ctx, cancel := context.WithTimeout(ctx, maxPreparationTime)
+	defer cancel()
+	if !slices.ContainsFunc(change.Validators, func(validator protocol.NamedValidator) bool { return !hasIdentityKey(o.Validators, validator) }) {
+		return
+	}
+	concurrency.PollUntil(ctx, pollInterval, func() bool {
+		readiness, err := o.requestStates(ctx, change)
+		return err != nil || !slices.ContainsFunc(readiness.validators, func(state validatorState) bool {
+			return state.isJoining && state.Error == "" && !state.CanSkipRecovery
+		})
+	})
 }
 
 // checkAppliedChange checks that change is the one that started its epoch.
