@@ -55,4 +55,9 @@ type ValidatorReadiness struct {
 	History         HistoryReport `json:"history"`
 	// RetainedBlocks is its sync.retained_blocks; 0 keeps all.
 	RetainedBlocks uint64 `json:"retainedBlocks"`
+	// ExternalArchive is its external.archive.
+	ExternalArchive bool `json:"externalArchive"`
+	// AllowedFollowers is its follower.allowed_keys, and ConnectedFollowers has those that are connected to it.
+	AllowedFollowers   []hexutil.Bytes `json:"allowedFollowers,omitempty"`
+	ConnectedFollowers []hexutil.Bytes `json:"connectedFollowers,omitempty"`
 }

@@ -17,10 +17,10 @@ import (
 
 const forceUsage = "continue although too few validators are ready; blocks may then stop, and only removed nodes may hold the history"
 
-// addGiveUpFlag makes --give-up set the given-up history of waiver.
+// addGiveUpFlag makes --give-up set what waiver gives up.
 func addGiveUpFlag(command *cobra.Command, waiver *netchange.Waiver) {
 	var values []string
-	command.Flags().Func("give-up", "comma-separated `ranges` of history that no new validator has to hold, as the refusal names them", func(value string) error {
+	command.Flags().Func("give-up", "comma-separated `ranges` of history that no new validator has to hold, or \"followers\" for those that none serves, as the refusal names them", func(value string) error {
 		values = append(values, value)
 		return waiver.ParseGivenUp(strings.Join(values, ","))
 	})

@@ -183,8 +183,8 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		},
 		IsQuorumAhead:  v.readiness.IsQuorumAhead,
 		Restore:        e.findRestore(),
-		RetainedBlocks: v.config.Sync.RetainedBlocks,
-		ReportHistory:  func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
+		RetainedBlocks: v.config.Sync.RetainedBlocks, ExternalArchive: v.config.External.Archive, AllowedFollowers: v.config.Follower.AllowedKeys,
+		ReportHistory: func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)
 	return nil
 }

@@ -8,21 +8,25 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
-// The reply to a probe does not state external.archive, so both validators report the same until one prunes an external block.
-func TestOnlyExternalArchiveIsNotRemovedSilently(t *testing.T) {
+// The departing validator alone keeps the external blocks and serves the follower. Neither validator has pruned a block yet.
+func TestOnlyExternalArchiveAndUpstreamIsNotRemovedSilently(t *testing.T) {
 	runInParallel(t)
 	const archiveIndex = 1
 	configCount := 0
 	n := startSyncNetwork(t, 2, 1000, func(config *node.Config) {
 		config.Sync.RetainedBlocks, config.External.Archive = 1_000_000, configCount == archiveIndex
+		if configCount == archiveIndex {
+			allowFollower(config)
+		}
 		configCount++
 	})
 	for index := range n.Validators {
 		n.waitUntil(index, func(status pinapi.NodeStatus) bool { return isCurrent(status) && hasAllHistory(status) })
 	}
+	follower := n.startFollower()
+	waitForStatus(t, follower.Client, isCurrent)
 	o := &operator{t: t, configPath: n.getPath(0, "node.toml")}
 	change := o.proposeChange("--remove", protocol.FormatValidatorName(archiveIndex))
 	var output []byte
@@ -31,5 +35,8 @@ func TestOnlyExternalArchiveIsNotRemovedSilently(t *testing.T) {
 		output, _ = newCommand("pinchain", o.listNetworkArguments([]string{"check", change.path})...).CombinedOutput()
 		return string(output)
 	})
-	knownbug.ExpectFailure(t, `does not contain "--give-up pruned"`, func(t testing.TB) { require.Contains(t, string(output), "--give-up pruned") })
+	require.Contains(t, string(output), "--give-up pruned")
+	followerKey := protocol.DeriveValidatorKeys(followerSeed).Validator().IdentityKey
+	require.Regexp(t, followerKey.String()+".*--give-up followers", string(output))
+	runProgram(t, "pinchain", o.listNetworkArguments([]string{"check", change.path, "--give-up", "pruned,followers"})...)
 }

@@ -101,7 +101,7 @@ func (s *Service) servePublic(encoding []byte) ([]byte, error) {
 		reply.Ends = reply.Ends[:1]
 	}
 	if request.Challenge != nil {
-		reply.Status.History, reply.Status.RetainedBlocks = s.config.ReportHistory(), s.config.RetainedBlocks
+		reply.Status = s.getProbedStatus(reply.Status)
 		reply.Signature = s.signStatus(*request.Challenge, reply.Status)
 		s.noteProbe()
 	} else if request.OpenChallenge != nil {

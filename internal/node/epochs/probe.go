@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -29,9 +32,12 @@ type NodeStatus struct {
 	MaxRulesVersion uint32
 	// CanSkipRecovery states that the node will vote from the start of the next epoch.
 	CanSkipRecovery bool
-	// Only the reply to a challenge has these two, from Config.
-	History        pinapi.HistoryReport `rlp:"optional"`
-	RetainedBlocks uint64               `rlp:"optional"`
+	// Only the reply to a challenge has the remaining fields, from Config.
+	History         pinapi.HistoryReport `rlp:"optional"`
+	RetainedBlocks  uint64               `rlp:"optional"`
+	ExternalArchive bool                 `rlp:"optional"`
+	// ConnectedFollowers are those of AllowedFollowers that have a link to the node.
+	AllowedFollowers, ConnectedFollowers []hexutil.Bytes `rlp:"optional"`
 }
 
 // ValidatorStatus is the status of the node at a proposed validator's address.
@@ -45,6 +51,13 @@ func (s *Service) getStatus() NodeStatus {
 	status := NodeStatus{Epoch: s.config.Network.Epochs.Latest().Load().Epoch(), MaxRulesVersion: protocol.GetMaxRulesVersion()}
 	status.Height, status.IsCurrent = s.config.GetProgress()
 	status.CanSkipRecovery = s.CanSkipRecovery()
+	return status
+}
+
+// getProbedStatus adds to status what the node's departure from the validator set would put at risk.
+func (s *Service) getProbedStatus(status NodeStatus) NodeStatus {
+	status.History, status.RetainedBlocks, status.ExternalArchive = s.config.ReportHistory(), s.config.RetainedBlocks, s.config.ExternalArchive
+	status.AllowedFollowers, status.ConnectedFollowers = s.config.AllowedFollowers, p2p.Followers{Mesh: s.config.Mesh}.ListConnectedKeys()
 	return status
 }
 

@@ -54,6 +54,10 @@ type Config struct {
 	Restore *Restore
 	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
 	RetainedBlocks uint64
+	// ExternalArchive is set if the node keeps the external blocks whatever RetainedBlocks is.
+	ExternalArchive bool
+	// AllowedFollowers are the identity keys that the node serves while it is a validator.
+	AllowedFollowers []hexutil.Bytes
 	// ReportHistory returns the ranges of history that the node holds and lacks.
 	ReportHistory func() pinapi.HistoryReport
 	// FindIdentity returns the private half of identityKey, or nil if the node's key files lack it.

@@ -91,3 +91,13 @@ func (f Followers) IsReceivingResponse(from quorum.ValidatorIndex) bool {
 func (f Followers) ListConnectedPeers() []quorum.ValidatorIndex {
 	return listConnected(f.Mesh.peers[len(f.Mesh.config.PeerAddresses):])
 }
+
+// ListConnectedKeys returns those of Config.FollowerKeys that are connected.
+func (f Followers) ListConnectedKeys() (keys []hexutil.Bytes) {
+	for index, key := range f.Mesh.config.FollowerKeys {
+		if f.Mesh.peers[int(GetFollowerSelf(f.Mesh.config.Network))+index].isConnected() {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

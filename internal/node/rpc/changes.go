@@ -43,7 +43,8 @@ func (api pinAPI) CheckNetworkChange(ctx context.Context, encoding hexutil.Bytes
 		for index, status := range statuses {
 			validators[index] = pinapi.ValidatorReadiness{
 				Current: status.IsCurrent, Height: uint64(status.Height), MaxRulesVersion: status.MaxRulesVersion, CanSkipRecovery: status.CanSkipRecovery,
-				History: status.History, RetainedBlocks: status.RetainedBlocks,
+				History: status.History, RetainedBlocks: status.RetainedBlocks, ExternalArchive: status.ExternalArchive,
+				AllowedFollowers: status.AllowedFollowers, ConnectedFollowers: status.ConnectedFollowers,
 			}
 			if status.Err != nil {
 				validators[index].Error = status.Err.Error()

@@ -15,8 +15,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// prunedKeyword stands for Waiver.IsPrunedGivenUp in the text of ParseGivenUp.
-const prunedKeyword = "pruned"
+// These stand for Waiver.IsPrunedGivenUp and AreFollowersGivenUp in the text of ParseGivenUp.
+const prunedKeyword, followersKeyword = "pruned", "followers"
 
 // ErrHistoryAtRisk means that a change removes a validator that may hold one of the last copies of some history.
 var ErrHistoryAtRisk = errors.New("the change may lose history")
@@ -29,14 +29,20 @@ type Waiver struct {
 	GivenUp inventory.Ranges
 	// IsPrunedGivenUp adds what any new validator prunes. No fixed range names that, because it grows with each block.
 	IsPrunedGivenUp bool
+	// AreFollowersGivenUp permits a change after which no validator serves some follower.
+	AreFollowersGivenUp bool
 }
 
-// ParseGivenUp sets the given-up history from a list of inventory.ParseRanges, which may also have the item "pruned".
+// ParseGivenUp sets what is given up from a list of inventory.ParseRanges, which may also have the items "pruned" and "followers".
 func (w *Waiver) ParseGivenUp(text string) (err error) {
 	items := strings.Split(text, ",")
-	isKeyword := func(item string) bool { return strings.EqualFold(strings.TrimSpace(item), prunedKeyword) }
-	w.IsPrunedGivenUp = slices.ContainsFunc(items, isKeyword)
-	w.GivenUp, err = inventory.ParseRanges(strings.Join(slices.DeleteFunc(items, isKeyword), ","))
+	removeKeyword := func(keyword string) (isFound bool) {
+		itemCount := len(items)
+		items = slices.DeleteFunc(items, func(item string) bool { return strings.EqualFold(strings.TrimSpace(item), keyword) })
+		return len(items) < itemCount
+	}
+	w.IsPrunedGivenUp, w.AreFollowersGivenUp = removeKeyword(prunedKeyword), removeKeyword(followersKeyword)
+	w.GivenUp, err = inventory.ParseRanges(strings.Join(items, ","))
 	return err
 }
 
@@ -110,7 +116,7 @@ func (r Readiness) listHistoryAtRisk() inventory.Ranges {
 func (r Readiness) countSafeCopies() int { return quorum.ComputeMaxFaulty(len(r.validators)) + 1 }
 
 // projectPruning returns r as it will be once every node with sync.retained_blocks has begun to prune. Before that,
-// their reports do not show that some keep less than others.
+// their reports do not show that some keep less than others, or which of them keep the external blocks.
 func (r Readiness) projectPruning() Readiness {
 	var maxRetainedBlocks uint64
 	for _, state := range slices.Concat(r.validators, r.departing) {
@@ -121,7 +127,11 @@ func (r Readiness) projectPruning() Readiness {
 		for index, state := range states {
 			if state.RetainedBlocks > 0 {
 				last := protocol.Height(min(maxRetainedBlocks-state.RetainedBlocks+1, math.MaxInt64))
-				states[index].report.Pruned = state.report.Pruned.AddRanges(inventory.ListUpTo([...]protocol.Height{last, last, last, 0, 0}))
+				lastNumbers := [...]protocol.Height{inventory.Payloads: last, inventory.Receipts: last, inventory.Certificates: last, inventory.Branches: 0}
+				if !state.ExternalArchive {
+					lastNumbers[inventory.Bodies] = 1
+				}
+				states[index].report.Pruned = state.report.Pruned.AddRanges(inventory.ListUpTo(lastNumbers))
 			}
 		}
 	}

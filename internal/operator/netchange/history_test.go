@@ -30,8 +30,10 @@ func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
 		// The chain is shorter than what these two retain.
 		unpruned     = buildState(600, pinapi.HistoryReport{})
 		unprunedLong = buildState(700, pinapi.HistoryReport{})
+		// These keep the external blocks, and the others have not yet pruned one.
+		earlyArchive, lateArchive = unpruned, archive
 	)
-	syncing.Current = false
+	syncing.Current, earlyArchive.ExternalArchive, lateArchive.ExternalArchive = false, true, true
 	markJoining := func(state validatorState) validatorState {
 		state.isJoining = true
 		return state
@@ -53,7 +55,12 @@ func TestChangeKeepsACopyOfAllThatADepartingValidatorMayHold(t *testing.T) {
 		"a stopped one may be unpruned":             {pruning, pruning, stopped, "pruned"},
 		"the only unpruned one leaves":              {pruning, pruning, complete, "pruned"},
 		"one that retains more leaves":              {pruning, pruning, pruningLess, "pruned"},
-		"the only holder of old bodies leaves":      {pruning, pruning, archive, "pruned"},
+		"the only holder of old bodies leaves":      {pruning, pruning, lateArchive, "pruned"},
+		"it leaves before a body is pruned":         {archive, archive, lateArchive, "pruned"},
+		"it leaves before a block is pruned":        {unpruned, unpruned, earlyArchive, "pruned"},
+		"its successor keeps the bodies":            {unpruned, markJoining(earlyArchive), earlyArchive, ""},
+		"all keep the bodies":                       {earlyArchive, earlyArchive, earlyArchive, ""},
+		"one that prunes the bodies leaves":         {unpruned, earlyArchive, unpruned, ""},
 		"its successor is fetching":                 {pruning, markJoining(fetching), complete, "pruned"},
 		"its successor is stopped":                  {pruning, markJoining(stopped), complete, "pruned"},
 		"its successor is not current":              {pruning, markJoining(syncing), complete, "pruned"},

@@ -149,7 +149,7 @@ func (r Readiness) CountReady() (count int) {
 }
 
 // CheckQuorum returns an error that wraps ErrNoQuorum unless a quorum of the new validators is ready, and a quorum
-// of the current ones can end their epoch. Otherwise it returns the result of checkHistory.
+// of the current ones can end their epoch. Otherwise it returns the errors of checkHistory and checkFollowers.
 func (r Readiness) CheckQuorum() error {
 	validatorCount := len(r.change.Validators)
 	if count, expected := r.CountReady(), quorum.ComputeQuorum(validatorCount); count < expected {
@@ -158,7 +158,7 @@ func (r Readiness) CheckQuorum() error {
 	if r.endVoterCount < r.endQuorum {
 		return fmt.Errorf("%w: %d validators of epoch %d are reachable and current, but its end needs %d", ErrNoQuorum, r.endVoterCount, r.change.Epoch-1, r.endQuorum)
 	}
-	return r.checkHistory()
+	return errors.Join(r.checkHistory(), r.checkFollowers())
 }
 
 func (r Readiness) lacksHistory(state validatorState) bool {

@@ -8,7 +8,7 @@
 
 **Not changed.** A follower whose upstream validators are all removed dials every current one, and stops unless one lists its key. Admitting it without that would let a removed operator grant access to the others' nodes.
 No fix keeps the promise that a validator serves only the followers that it lists: once the removed nodes stop, only the current validators have new blocks, and none of them may serve this one.
-`TestFollowerOfARemovedValidatorConnectsToItsSuccessor` is an expected failure.
+So the commands [now refuse such a change](../operations/change-stops-a-follower.md).
 
 The signatures of an abandoned change [now expire](abandoned-change-stays-valid.md).
 

@@ -8,7 +8,7 @@
 
 **Fix.** It compares the reports as they will be once every pruning validator has begun to prune. So a young chain gets the verdict of an old one.
 
-**Same mistake elsewhere.** A report does not state `external.archive`. A pruning validator that alone keeps old external blocks is protected only once the others have pruned one.
+**Same mistake elsewhere.** A report did not state `external.archive`, which was [fixed later](last-external-archive-removed.md).
 
 **Cost.** On a young chain too, removing a stopped validator from a network with f or fewer archives needs `--give-up pruned`.
 
