@@ -9,13 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/client/pinapi"
+	"github.com/pinchain/pinchain/internal/node"
 	"github.com/pinchain/pinchain/internal/operator/netchange"
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/powsim"
 )
 
 // The absent validator keeps running in the discarded epoch, and a starting follower asks it for ends. The follower first has an
-// empty disk, which contradicts no end. After its restart its blocks do, but it has fewer upstreams than a quorum.
+// empty disk, which contradicts no end. After its restart its blocks do, but it has no link, because it follows only that validator.
 func TestFollowerIgnoresADiscardedChange(t *testing.T) {
 	runInParallel(t)
 	const absent = 3
@@ -35,16 +37,19 @@ func TestFollowerIgnoresADiscardedChange(t *testing.T) {
 	}
 
 	follower := n.startFollower()
-	requireIgnoredChange := func() {
-		waitForLogMatch(t, follower.configPath, regexp.MustCompile("ignoring a change"))
-		receipt := n.sendTransfer(0)
-		waitForStatus(t, follower.Client, func(status pinapi.NodeStatus) bool {
-			return isCurrent(status) && status.Epoch == 0 && status.CertifiedHeight >= receipt.BlockNumber.Uint64()
-		})
-	}
-	requireIgnoredChange()
+	warningPattern := regexp.MustCompile("ignoring a change")
+	waitForLogMatch(t, follower.configPath, warningPattern)
+	receipt := n.sendTransfer(0)
+	waitForStatus(t, follower.Client, func(status pinapi.NodeStatus) bool {
+		return isCurrent(status) && status.Epoch == 0 && status.CertifiedHeight >= receipt.BlockNumber.Uint64()
+	})
+
 	process.Stop(follower.process)
+	config, err := node.LoadConfig(follower.configPath)
+	require.NoError(t, err)
+	config.Follower.Upstream = []string{"validator-3"}
+	require.NoError(t, configfile.WriteTOML(follower.configPath, config, 0o600))
 	require.NoError(t, os.Truncate(follower.configPath+".log", 0))
 	startNodeProcess(t, follower.configPath)
-	requireIgnoredChange()
+	waitForLogMatch(t, follower.configPath, warningPattern)
 }

@@ -57,15 +57,38 @@ func (s *Service) isParticipantAddress(address string) bool {
 	return slices.ContainsFunc(s.listParticipants(), func(index quorum.ValidatorIndex) bool { return s.config.Addresses[index] == address })
 }
 
+func (s *Service) awaitsFirstBlockAfterRestore() bool {
+	return s.config.Restore != nil && s.config.Finalized.Load().Timestamp < s.config.Restore.Time
+}
+
 // isDiscardedByRestore covers the time before the first block after a restore, in which no end contradicts the log. If the last
-// offered epoch has no quorum without the participants, it continues only from the backup of one of them, which then supplies the ends.
+// offered epoch has no quorum without the participants, it continues only from the backup of a validator that takes part in the restore.
+// That is a participant, which then supplies the ends, or a validator that those ends have added, moved or given a new key.
 func (s *Service) isDiscardedByRestore(next *protocol.Network, laterEnds []*protocol.EpochEnd) bool {
-	last := s.config.Finalized.Load()
-	if s.config.Restore == nil || last.Timestamp >= s.config.Restore.Time || last.Hash == next.GetParentPayload().Hash {
+	if !s.awaitsFirstBlockAfterRestore() || s.config.Finalized.Load().Hash == next.GetParentPayload().Hash {
 		return false
 	}
 	epochs := listOfferedEpochs(next, laterEnds)
-	return intersectsEveryQuorum(s.config.Network, s.listParticipants(), epochs[len(epochs)-1])
+	last := epochs[len(epochs)-1]
+	return intersectsEveryQuorum(s.config.Network, s.listParticipants(), last) && !s.hasRunningValidator(last)
+}
+
+// hasRunningValidator asks the validators of an offered epoch at their signed addresses, except those that the operator has named as absent.
+func (s *Service) hasRunningValidator(offered *protocol.Network) bool {
+	var addresses []string
+	for _, validator := range offered.GetParentPayload().Change.Validators {
+		addresses = append(addresses, validator.Address)
+	}
+	indexes := slices.DeleteFunc(listValidators(offered), func(index quorum.ValidatorIndex) bool {
+		ownIndex := findIdentityKey(s.config.Network, offered.Validators[index].IdentityKey)
+		return ownIndex >= 0 && slices.Contains(s.config.Restore.AbsentPeers, quorum.ValidatorIndex(ownIndex))
+	})
+	for _, claim := range s.surveyValidators(offered, addresses, indexes) {
+		if claim.runsEpoch(offered) {
+			return true
+		}
+	}
+	return false
 }
 
 // containsEnds reports whether ends, which are not empty, add nothing to c. c may be nil.

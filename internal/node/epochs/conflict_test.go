@@ -100,6 +100,47 @@ func TestEndBeforeTheFirstBlockAfterARestoreNeedsARestoredSource(t *testing.T) {
 	}
 }
 
+// The holder of the end listens at an address that only the change names.
+func TestRestoredValidatorAdoptsTheNewerBackupOfAnAddedOrMovedValidator(t *testing.T) {
+	const moved, added = 3, 4
+	first := protocoltest.NewFixture(t, 4)
+	setRestoredEarlier := func(config *Config) {
+		setNotCurrent(config)
+		config.Restore = new(Restore)
+	}
+	for name, test := range map[string]struct {
+		holder      int
+		editHolder  func(*Config)
+		absentPeers []quorum.ValidatorIndex
+		isAdopted   bool
+	}{
+		"added and restored":         {added, setRestored, nil, true},
+		"moved and restored":         {moved, setRestored, nil, true},
+		"current in the later epoch": {added, func(*Config) {}, nil, true},
+		"kept its disk":              {added, setNotCurrent, nil, false},
+		"has blocks after a restore": {added, setRestoredEarlier, nil, false},
+		"named as absent":            {moved, setRestored, []quorum.ValidatorIndex{moved}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			addresses := reserveAddresses(t, 5)
+			next := first.EndEpoch(t, 5, protocoltest.DeriveKeys(0, 5), func(change *protocol.NetworkChange) {
+				for index, address := range addresses {
+					change.Validators[index].Address = address
+				}
+			})
+			ends := listPreviousEnds(next)
+			startPublicService(t, newService(t, first.Network, ends, next.Keys[test.holder], test.holder, addresses, test.editHolder))
+			restored := newService(t, first.Network, nil, first.Keys[0], 0, reserveAddresses(t, 4), setRestored, func(config *Config) {
+				config.Restore.AbsentPeers = test.absentPeers
+			})
+			_, err := restored.servePublic(protocol.MustEncodeRLP(&publicRequest{Ends: ends}))
+			require.Equal(t, test.isAdopted, err == nil, err)
+			require.Equal(t, test.isAdopted, getLatestEpoch(restored) == 1)
+		})
+	}
+}
+
 type warningWriter chan string
 
 func (w warningWriter) Write(line []byte) (int, error) {

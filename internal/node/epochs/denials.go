@@ -3,6 +3,7 @@ package epochs
 import (
 	"context"
 	"crypto/ed25519"
+	"iter"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 type historyClaim struct {
 	// EndHashes has the hash of the last payload of each ended epoch, from epoch 0 on.
 	EndHashes []common.Hash
-	// IsRunning states that the following epoch is open, and that the sender is current in it or was restored in it.
+	// IsRunning states that the following epoch is open, and that the sender is current in it, or was restored in it and has no new block yet.
 	IsRunning bool
 }
 
@@ -41,6 +42,11 @@ func (c *historyClaim) deniesEnd(next *protocol.Network) bool {
 		return c.IsRunning
 	}
 	return c.EndHashes[epoch] != next.GetParentPayload().Hash
+}
+
+// runsEpoch reports whether c, which may be nil, is of a validator that runs the epoch of network, which is not epoch 0.
+func (c *historyClaim) runsEpoch(network *protocol.Network) bool {
+	return c != nil && c.IsRunning && len(c.EndHashes) == int(network.Epoch()) && c.EndHashes[network.Epoch()-1] == network.GetParentPayload().Hash
 }
 
 func (s *Service) encodeHistoryClaim(request challenge, claim *historyClaim) []byte {
@@ -57,7 +63,7 @@ func (s *Service) signHistoryClaim(request challenge) publicReply {
 	for _, next := range s.config.Network.Epochs.List()[1:] {
 		claim.EndHashes = append(claim.EndHashes, next.GetParentPayload().Hash)
 	}
-	claim.IsRunning = s.claimsOpenEpoch() || s.config.Restore != nil && s.isOpen()
+	claim.IsRunning = s.claimsOpenEpoch() || s.awaitsFirstBlockAfterRestore() && s.isOpen()
 	return publicReply{History: claim, Signature: ed25519.Sign(key, s.encodeHistoryClaim(request, claim))}
 }
 
@@ -71,11 +77,34 @@ func (s *Service) requestHistoryClaim(ctx context.Context, address string, ident
 	return reply.History
 }
 
+// surveyValidators asks the validators of network at indexes all at once, and yields each result of requestHistoryClaim as it arrives.
+// No caller's context cancels it, because the adoption of an earlier end of the same offer ends Run.
+func (s *Service) surveyValidators(network *protocol.Network, addresses []string, indexes []quorum.ValidatorIndex) iter.Seq2[quorum.ValidatorIndex, *historyClaim] {
+	type response struct {
+		index quorum.ValidatorIndex
+		claim *historyClaim
+	}
+	return func(yield func(quorum.ValidatorIndex, *historyClaim) bool) {
+		ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
+		defer cancel()
+		responses := make(chan response, len(indexes))
+		for _, index := range indexes {
+			go func() {
+				responses <- response{index, s.requestHistoryClaim(ctx, addresses[index], network.Validators[index].IdentityKey)}
+			}()
+		}
+		for range indexes {
+			if received := <-responses; !yield(received.index, received.claim) {
+				return
+			}
+		}
+	}
+}
+
 // survey has the claims for one offer of ends, by identity key. The claim of a validator that gave none is nil.
 type survey map[string]*historyClaim
 
 // listDeniers returns the validators that deny next.PreviousEnd, or nil once fewer than q can. It asks those that claims lacks.
-// No context cancels it, because the adoption of an earlier end of the same offer ends Run.
 func (s *Service) listDeniers(claims survey, next *protocol.Network) (deniers []quorum.ValidatorIndex) {
 	network, addresses := next.Epochs.List()[next.Epoch()-1], s.config.Addresses
 	if network.Epoch() != s.config.Network.Epoch() {
@@ -94,27 +123,15 @@ func (s *Service) listDeniers(claims survey, next *protocol.Network) (deniers []
 		return nil
 	}
 
-	type response struct {
-		index quorum.ValidatorIndex
-		claim *historyClaim
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout)
-	defer cancel()
-	responses := make(chan response, len(unasked))
-	for _, index := range unasked {
-		go func() {
-			responses <- response{index, s.requestHistoryClaim(ctx, addresses[index], network.Validators[index].IdentityKey)}
-		}()
-	}
-	for pendingCount := len(unasked); pendingCount > 0 && len(deniers)+pendingCount >= quorumSize; pendingCount-- {
-		received := <-responses
-		claims[string(network.Validators[received.index].IdentityKey)] = received.claim
-		if received.claim.deniesEnd(next) {
-			deniers = append(deniers, received.index)
+	pendingCount := len(unasked)
+	for index, claim := range s.surveyValidators(network, addresses, unasked) {
+		claims[string(network.Validators[index].IdentityKey)] = claim
+		if claim.deniesEnd(next) {
+			deniers = append(deniers, index)
 		}
-	}
-	if len(deniers) < quorumSize {
-		return nil
+		if pendingCount--; len(deniers)+pendingCount < quorumSize {
+			return nil
+		}
 	}
 	return deniers
 }

@@ -1,6 +1,7 @@
 package epochs
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,7 @@ func setNotCurrent(config *Config) {
 
 func setRestored(config *Config) {
 	setNotCurrent(config)
-	config.Restore = new(Restore)
+	config.Restore = &Restore{Time: math.MaxUint64}
 }
 
 func listPreviousEnds(fixtures ...*protocoltest.Fixture) (ends []*protocol.EpochEnd) {
@@ -30,12 +31,16 @@ func listPreviousEnds(fixtures ...*protocoltest.Fixture) (ends []*protocol.Epoch
 // startPublicServices runs the meshes of the first count validators of genesis. They have ends, and offer them to nobody.
 func startPublicServices(t *testing.T, genesis *protocoltest.Fixture, ends []*protocol.EpochEnd, count int, addresses []string, edits ...func(*Config)) {
 	for index := range count {
-		s := newService(t, genesis.Network, ends, genesis.Keys[index], index, addresses, edits...)
-		startMesh(t, s)
-		waitUntil(t, func() bool {
-			return s.requestHistoryClaim(t.Context(), addresses[index], genesis.Network.Validators[index].IdentityKey) != nil
-		})
+		startPublicService(t, newService(t, genesis.Network, ends, genesis.Keys[index], index, addresses, edits...))
 	}
+}
+
+// startPublicService runs the mesh of a validator, and returns once that answers.
+func startPublicService(t *testing.T, s *Service) {
+	startMesh(t, s)
+	waitUntil(t, func() bool {
+		return s.requestHistoryClaim(t.Context(), s.config.Addresses[s.config.Self], s.config.Network.Validators[s.config.Self].IdentityKey) != nil
+	})
 }
 
 func TestNodeWithAnEmptyLogAdoptsNoEndThatAQuorumDenies(t *testing.T) {
