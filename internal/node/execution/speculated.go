@@ -2,11 +2,28 @@ package execution
 
 import (
 	"bytes"
+	"context"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
+
+// PreviewBlockHash returns the hash of the block that Execute would store for payload, which is a child of the head.
+// If ctx ends first, the execution continues, and a later call has its result.
+func (c *Chain) PreviewBlockHash(ctx context.Context, payload *protocol.SealedPayload) (common.Hash, error) {
+	c.Speculate(payload)
+	speculation := c.speculator.findSpeculation(payload.Hash)
+	if speculation == nil {
+		return common.Hash{}, errkind.Unavailablef("payload %d cannot be executed speculatively now", payload.Height)
+	}
+	block, err := speculation.waitForBlock(ctx)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	return block.Hash(), nil
+}
 
 // FindSpeculatedBlock returns the result of Speculate for the payload with payloadHash, or nil if there is
 // none yet. The block may never be finalized.
@@ -37,11 +54,14 @@ func (c *Chain) FindSpeculatedState(payloadHash common.Hash) (state *State, isFo
 	return nil, false
 }
 
+func (s *speculator) findSpeculation(payloadHash common.Hash) *speculation {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.byPayloadHash[payloadHash]
+}
+
 func (c *Chain) findSpeculationResult(payloadHash common.Hash) *derivedBlock {
-	c.speculator.mutex.Lock()
-	speculation := c.speculator.byPayloadHash[payloadHash]
-	c.speculator.mutex.Unlock()
-	if speculation != nil {
+	if speculation := c.speculator.findSpeculation(payloadHash); speculation != nil {
 		select {
 		case <-speculation.done:
 			if speculation.err == nil {

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,12 +13,14 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/coldstore"
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 func TestReplayFetchesThePayloadsOfUnreadableColdFiles(t *testing.T) {
@@ -230,4 +233,54 @@ func TestOnlyTheColdPayloadsBelowAForkAreAdopted(t *testing.T) {
 			require.False(t, h.joiner.History.AdoptColdPayloads(t.Context()))
 		})
 	}
+}
+
+// adoptAndExecuteColdPayloads stands for a replay that has only the cold files, and returns the head at its end.
+func (h *harness) adoptAndExecuteColdPayloads() *execution.Block {
+	h.cluster.Start()
+	chain, log := h.joiner.config.Chain, h.joiner.config.Payloads
+	for h.joiner.History.AdoptColdPayloads(h.t.Context()) {
+		for height := chain.Head().Load().Height(); height < log.Last().Load().Height; height++ {
+			payload, err := log.WaitPayload(h.t.Context(), height+1)
+			require.NoError(h.t, err)
+			_, err = chain.Execute(h.t.Context(), payload)
+			require.NoError(h.t, err)
+		}
+	}
+	return chain.Head().Load()
+}
+
+// The peers have pruned the child of the file's last payload, so no hash in any payload covers that one.
+func TestColdPayloadAboveTheLastAcknowledgementIsAdoptedOnlyIfItsBlockMatches(t *testing.T) {
+	t.Parallel()
+	for name, forkHeight := range map[string]protocol.Height{"same history": coldstore.FileBlocks + 1, "other last payload": coldstore.FileBlocks} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHarness(t, 1)
+			h.leaveForeignColdPayloads(forkHeight, coldstore.FileBlocks+10)
+			expected, err := h.Source.Chain.GetHeader(forkHeight - 1)
+			require.NoError(t, err)
+			require.Equal(t, expected.Hash(), h.adoptAndExecuteColdPayloads().Hash())
+		})
+	}
+}
+
+// Below rules version 4 no payload has an acknowledgement, and validators sign too few old blocks a second for a check of each.
+func TestColdPayloadsOfAnotherHistoryWithoutAcknowledgementsAreNotExecuted(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	server := h.servers[0].config
+	lostLog, err := payloadlog.Open(h.Empty.PayloadFS, "lost", statesynctest.ColdDirectory, server.Network, server.Logger)
+	require.NoError(t, err)
+	for range coldstore.FileBlocks + 1 {
+		payload, foreign := h.Source.NewPayload(h.Source.GetHeadPayload(), h.Pin).Seal(), h.Source.NewPayload(lostLog.Last().Load(), h.Pin)
+		foreign.Timestamp++
+		require.NoError(t, errors.Join(server.Payloads.Append(payload), lostLog.Append(foreign.Seal())))
+		h.Source.ExecutePayload(payload)
+	}
+	h.ExtendSource(2)
+	require.NoError(t, h.Empty.PayloadFS.MkdirAll(statesynctest.ColdDirectory, 0o700))
+	require.NoError(t, errors.Join(lostLog.MovePayloads(t.Context(), coldstore.FileBlocks), lostLog.Close(), server.Payloads.PrunePayloads(coldstore.FileBlocks+1)))
+	height := h.adoptAndExecuteColdPayloads().Height()
+	knownbug.ExpectFailure(t, "executed height", func(t testing.TB) { require.Zero(t, height, "executed height") })
 }

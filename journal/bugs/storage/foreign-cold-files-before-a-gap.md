@@ -17,7 +17,7 @@ After a mismatch, a binary search with the same test finds the fork, and the nod
 
 **Elsewhere.** If peers held only the top of a foreign file, backfill stored that part, and the old check then compared two stored payloads. The new one runs first.
 
-**Remaining.** If the peers have also pruned the next block, the few payloads above the last acknowledgement are unchecked, and so are all below rules version 4, which has no acknowledgements. Nothing is checked while fewer than f+1 validators answer.
+**Remaining.** If the peers have also pruned the next block, the few payloads above the last acknowledgement are unchecked, and so are all below rules version 4, which has no acknowledgements. Nothing is checked while fewer than f+1 validators answer. The first was [fixed later](last-cold-payloads-unchecked.md).
 
 **Cost.** Up to four requests before an adoption, and for each step of the search. One or two right payloads below a fork stay unused.
 

@@ -1,17 +1,23 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"sort"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
+	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 // maxAcknowledgementDistance bounds the payloads that findColdAcknowledgement reads. Nearly every payload has one.
 const maxAcknowledgementDistance = 64
+
+// previewTimeout bounds one wait for the block of an unverified payload, whose pin may never get a view.
+const previewTimeout = 2 * time.Second
 
 // AdoptColdPayloads extends the log over the cold files that continue it, and reports whether replay can expect the next payload.
 // It is only for payloads that no peer serves, because the files may be of a history that a restore of all validators has discarded.
@@ -26,6 +32,7 @@ func (k *Keeper) AdoptColdPayloads(ctx context.Context) bool {
 	if k.IsPayloadStored(heights.First) {
 		return true
 	}
+	var verifiedHeight protocol.Height
 	for distance := protocol.Height(1); ; distance *= 2 {
 		payload := k.config.Payloads.FindColdContinuation(parentHash, heights)
 		if payload == nil {
@@ -36,17 +43,16 @@ func (k *Keeper) AdoptColdPayloads(ctx context.Context) bool {
 			heights.Last = payload.Height - min(payload.Height, distance)
 			continue
 		}
-		_, isForeign := k.verifyColdPayload(ctx, payload.Height)
-		if isForeign {
-			heights.Last = k.findCommonHeight(ctx, gaps.Range{First: heights.First, Last: payload.Height - 1})
-		}
-		if ctx.Err() != nil { // A canceled request is no evidence.
-			return false
-		}
-		if isForeign {
-			k.maxAdoptedHeight = heights.Last
-			k.config.Logger.Warn("ignoring the payloads in sync.cold_directory that are of another history", "first_height", heights.Last+1, "last_height", payload.Height)
-			continue
+		if payload.Height > verifiedHeight {
+			var err error
+			if verifiedHeight, err = k.findAdoptableHeight(ctx, gaps.Range{First: heights.First, Last: payload.Height}); err != nil {
+				k.config.Logger.Debug("cannot verify the payloads in sync.cold_directory yet", "error", err)
+				return ctx.Err() == nil
+			}
+			if verifiedHeight < payload.Height {
+				heights.Last = verifiedHeight
+				continue
+			}
 		}
 		k.config.Logger.Info("no validator serves the next payload; replaying those in sync.cold_directory", "last_height", payload.Height)
 		if err := k.config.Payloads.AdoptColdPayloads(heights.First, payload); err != nil {
@@ -54,6 +60,44 @@ func (k *Keeper) AdoptColdPayloads(ctx context.Context) bool {
 		}
 		return true
 	}
+}
+
+// findAdoptableHeight returns the highest of heights up to which the cold payloads may enter the log now, or heights.First-1.
+// That is heights.Last if no node gives any evidence, because the files may be the only copy.
+func (k *Keeper) findAdoptableHeight(ctx context.Context, heights gaps.Range) (height protocol.Height, err error) {
+	height, isForeign := k.verifyColdPayload(ctx, heights.Last)
+	switch {
+	case isForeign:
+		height = k.findCommonHeight(ctx, gaps.Range{First: heights.First, Last: heights.Last - 1})
+	case height == 0:
+		height = heights.Last
+	case height < heights.First: // No acknowledgement covers the last few payloads.
+		height = heights.First
+		if isForeign, err = k.isForeignBlock(ctx, height); isForeign {
+			height--
+		}
+	}
+	if err = cmp.Or(err, ctx.Err()); err == nil && isForeign { // A canceled request is no evidence.
+		k.maxAdoptedHeight = height
+		k.config.Logger.Warn("ignoring the payloads in sync.cold_directory that are of another history", "first_height", height+1, "last_height", heights.Last)
+	}
+	return height, err
+}
+
+// isForeignBlock executes the cold payload at height, the child of the head, without storing its block, and compares that with the network's.
+func (k *Keeper) isForeignBlock(ctx context.Context, height protocol.Height) (bool, error) {
+	payload := k.findColdPayload(height)
+	if payload == nil {
+		return false, errkind.Unavailablef("no cold file has payload %d", height)
+	}
+	previewCtx, cancel := context.WithTimeout(ctx, previewTimeout)
+	defer cancel()
+	hash, err := k.config.Chain.PreviewBlockHash(previewCtx, payload)
+	if err != nil {
+		return false, err
+	}
+	expected, err := k.fetchCheckpoint(ctx, height)
+	return err == nil && hash != expected.BlockHash, err
 }
 
 // findCommonHeight returns the highest of heights at which the cold files are known to have the network's payload, or heights.First-1.
