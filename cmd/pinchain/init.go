@@ -48,7 +48,6 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&options.ExternalPeers, "external-peer", nil, "host:port of a trusted external full node; repeatable (required)")
 	flags.StringSliceVar(&options.SeedAddresses, "seed-address", nil, "host:port of a current validator, to join a running network; repeatable")
 	flags.StringVar((*string)(&options.Profile), "profile", string(setup.ProfileArchive), "pruned keeps a day of history on a bounded disk; archive keeps all of it")
-	flags.DurationVar(&options.BlockInterval, "block-interval", 0, "the network's time between two blocks, from which --profile pruned computes a day (default: that of a genesis.json in --dir, or 100ms)")
 	requireFlags(command, "name", "address", "external-network", "external-peer")
 	return command
 }

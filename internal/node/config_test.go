@@ -42,6 +42,9 @@ func TestConfigErrorsNameTheKey(t *testing.T) {
 		`log_format = "yaml"`:                        `log_format is "yaml", expected "text" or "json"`,
 		`data_directory = ""`:                        "data_directory is empty",
 		`state.history = "30d"`:                      `state.history is "30d"`,
+		`sync.retained_blocks = "1d"`:                `sync.retained_blocks is "1d"`,
+		`sync.retained_blocks = -512`:                `sync.retained_blocks is "-512"`,
+		`sync.retained_blocks = 600.5`:               `sync.retained_blocks is "600.5"`,
 		`anchor.max_fee = 0`:                         "anchor.max_fee is 0",
 	} {
 		_, err := loadConfigText(t, line)

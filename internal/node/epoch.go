@@ -152,7 +152,7 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 	config := checkpoint.Config{
 		Network: e.network, Signer: e.signer, Mesh: e.mesh, Directory: v.config.GetCheckpointDirectory(), ListGaps: v.chain.ListGaps,
 		Readiness: v.readiness, GetTopology: e.collectors.GetTopology, WatchExecuted: v.watchExecutedHeight, GetHeader: v.getExecutedHeader,
-		GetFinalized: v.payloads.Last().Load, Logger: v.getLogger("checkpoint"), RetainedBlocks: v.config.Sync.RetainedBlocks,
+		GetFinalized: v.payloads.Last().Load, Logger: v.getLogger("checkpoint"), Retention: v.config.BuildRetention(v.network.Epochs),
 		FindRecordedBlock: v.chain.FindRecordedBlock,
 		FetchAncestorHash: func(ctx context.Context, height protocol.Height) (common.Hash, error) {
 			return e.syncer.History.FetchAncestorHash(ctx, height)
@@ -181,9 +181,10 @@ func (v *validator) wireCheckpoints(e *epoch) (err error) {
 		GetProgress: func() (protocol.Height, bool) {
 			return v.chain.Head().Load().Height(), v.readiness.CheckCurrent() == nil
 		},
-		IsQuorumAhead:  v.readiness.IsQuorumAhead,
-		Restore:        e.findRestore(),
-		RetainedBlocks: v.config.Sync.RetainedBlocks, ExternalArchive: v.config.External.Archive, AllowedFollowers: v.config.Follower.AllowedKeys,
+		IsQuorumAhead:   v.readiness.IsQuorumAhead,
+		Restore:         e.findRestore(),
+		RetainedBlocks:  v.config.BuildRetention(v.network.Epochs).CountSteadyBlocks(),
+		ExternalArchive: v.config.External.Archive, AllowedFollowers: v.config.Follower.AllowedKeys,
 		ReportHistory: func() pinapi.HistoryReport { return e.syncer.History.ReportHistory().FormatRanges() },
 	}, previousChanges)
 	return nil

@@ -72,7 +72,7 @@ func NewEngine(parts Parts) (consensus.Engine, error) {
 		Network: parts.Network, Signer: parts.Signer, Mesh: parts.Mesh,
 		Settings:    leadership.Settings{BlockInterval: parts.Config.GetBlockInterval(parts.Network), TermDuration: parts.Config.Consensus.TermDuration.Duration},
 		GetTopology: parts.Collectors.GetTopology, FindOldestDuty: parts.FindOldestDuty, IsUnfitToLead: parts.IsUnfitToLead,
-		FS: vfs.Default, Directory: parts.Config.getConsensusDirectory(parts.Network.Epoch()), RetainedBlocks: parts.Config.Sync.RetainedBlocks,
+		FS: vfs.Default, Directory: parts.Config.getConsensusDirectory(parts.Network.Epoch()), RetainedBlocks: parts.Config.BuildRetention(parts.Network.Epochs).CountSteadyBlocks(),
 		Application: parts.Application, ObserveLeaderChange: parts.ObserveLeaderChange, Logger: parts.Logger.With("component", "consensus"),
 	}
 	if parts.Signer == nil {

@@ -26,7 +26,7 @@ func newRepairer(config Config, logger *slog.Logger) *repair.Repairer {
 }
 
 func (v *validator) newCleaner() repair.Cleaner {
-	return repair.Cleaner{Paths: v.config.getRepairPaths(), Chain: v.chain, RetainedBlocks: v.config.Sync.RetainedBlocks, GetSyncStatus: v.getSyncStatus}
+	return repair.Cleaner{Paths: v.config.getRepairPaths(), Chain: v.chain, Retention: v.config.BuildRetention(v.network.Epochs), GetSyncStatus: v.getSyncStatus}
 }
 
 func (v *validator) getPayloadHistory() repair.History {

@@ -49,18 +49,10 @@ func (s *HistorySpan) UnmarshalText(text []byte) error {
 // block interval of each epoch in that span, and at that of the latest one alone, so that a history index starts with the epoch
 // that will need it. A state is not served without its block.
 func (c Config) countHistoryBlocks(epochs *protocol.Epochs, height protocol.Height) uint64 {
-	epoch := epochs.GetByHeight(height)
-	count, remaining := uint64(c.State.History.Duration/c.GetBlockInterval(epoch)), c.State.History.Duration
-	for last := height; ; epoch = epochs.GetByHeight(last) {
-		interval, blockCount := c.GetBlockInterval(epoch), uint64(last+1-epoch.GetFirstHeight())
-		if remainingCount := uint64(remaining / interval); remainingCount <= blockCount || epoch.Epoch() == 0 {
-			count = max(count, uint64(height-last)+remainingCount)
-			break
-		}
-		remaining, last = remaining-time.Duration(blockCount)*interval, epoch.GetFirstHeight()-1
-	}
-	if c.Sync.RetainedBlocks > 0 {
-		return min(count, c.Sync.RetainedBlocks)
+	span := c.State.History.Duration
+	count := max(uint64(span/c.GetBlockInterval(epochs.GetByHeight(height))), c.countBlocksInSpan(epochs, height, span))
+	if retention := c.BuildRetention(epochs); retention != nil {
+		return min(count, retention(height))
 	}
 	return count
 }

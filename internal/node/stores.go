@@ -49,7 +49,7 @@ func (c Config) getChainDirectory() string { return filepath.Join(c.DerivedDirec
 func (c Config) BuildObserverConfig(network *protocol.Network, logger *slog.Logger) observer.Config {
 	return observer.Config{
 		Params: network.ExternalParams, SpentWindow: network.External.SpentWindow, GenesisPin: network.External.Pin(),
-		Directory: c.GetExternalDirectory(), Archive: c.External.Archive, RetainsPinnedBodies: c.Sync.RetainedBlocks == 0,
+		Directory: c.GetExternalDirectory(), Archive: c.External.Archive, RetainsPinnedBodies: c.BuildRetention(network.Epochs) == nil,
 		IndexDirectory: c.getIndexDirectory(), IndexCacheBytes: uint64(c.Cache.IndexMiB) << 20, KeepsUndoLog: true,
 		SpareBodyCount: observer.DefaultSpareBodyCount,
 		Peers:          c.External.Peers, Name: c.Name, Logger: logger,

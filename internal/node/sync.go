@@ -16,7 +16,7 @@ func (v *validator) newSyncer(e *epoch) *statesync.Syncer {
 	settings := v.config.Sync
 	return statesync.New(statesync.Config{
 		Config: history.Config{
-			ServeMiBPerSecond: settings.ServeMiBPerSecond, RetainedBlocks: settings.RetainedBlocks,
+			ServeMiBPerSecond: settings.ServeMiBPerSecond, Retention: v.config.BuildRetention(v.network.Epochs),
 			ColdDirectory: settings.ColdDirectory, ColdAfter: settings.ColdAfter.Duration,
 			Network: e.network, Signer: e.signer, GivenUpFile: inventory.NewGivenUpFile(v.config.DataDirectory),
 			Mesh: e.mesh, Payloads: v.payloads, Observer: v.observer, Chain: v.chain, Checkpoints: e.checkpoints, Readiness: v.readiness,

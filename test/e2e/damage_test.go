@@ -245,7 +245,7 @@ func TestNodeWithAnyDamagedFileRepairsItselfOrStops(t *testing.T) {
 			d := &damageTest{random: rand.New(rand.NewPCG(*damageSeed, uint64(validatorCount))), index: validatorCount - 1, isSoleValidator: validatorCount == 1}
 			fundAccount := func(genesis *protocol.Genesis) { genesis.Accounts[0].Balance.Lsh(genesis.Accounts[0].Balance, 20) }
 			if d.isSoleValidator {
-				d.syncNetwork = startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 }, setBlockInterval(10*time.Millisecond), fundAccount)
+				d.syncNetwork = startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 }, setBlockInterval(10*time.Millisecond), fundAccount)
 				d.waitForPrunedPayloads(0)
 			} else {
 				d.syncNetwork = startSyncNetwork(t, validatorCount, 1000, func(*node.Config) {}, setBlockInterval(50*time.Millisecond), fundAccount)

@@ -240,7 +240,7 @@ func (n *epochNetwork) activateUnknownRules() {
 
 func TestNewValidatorJoinsAPrunedNetworkFromASnapshot(t *testing.T) {
 	runInParallel(t)
-	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })}
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 })}
 	require.NoError(t, n.signChange(netchange.Edits{}, 1, 0)(t.Context()))
 	transfer := n.sendTransfer(0)
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool {

@@ -16,7 +16,7 @@ func TestOnlyExternalArchiveAndUpstreamIsNotRemovedSilently(t *testing.T) {
 	const archiveIndex = 1
 	configCount := 0
 	n := startSyncNetwork(t, 2, 1000, func(config *node.Config) {
-		config.Sync.RetainedBlocks, config.External.Archive = 1_000_000, configCount == archiveIndex
+		config.Sync.RetainedBlocks.Count, config.External.Archive = 1_000_000, configCount == archiveIndex
 		if configCount == archiveIndex {
 			allowFollower(config)
 		}

@@ -18,7 +18,7 @@ import (
 func (n *syncNetwork) disablePruning(index int) {
 	config, err := node.LoadConfig(n.getPath(index, "node.toml"))
 	require.NoError(n.t, err)
-	config.Sync.RetainedBlocks = 0
+	config.Sync.RetainedBlocks.Count = 0
 	require.NoError(n.t, configfile.WriteTOML(n.getPath(index, "node.toml"), config, 0o644))
 }
 
@@ -49,7 +49,7 @@ func (n *syncNetwork) waitUntilProvable(index int, expected *types.Receipt) {
 // startNetworkWithGap returns 4 validators that have all lost a range of blocks, and a receipt below that range.
 // Only the first unprunedCount of them retain it.
 func startNetworkWithGap(t *testing.T, unprunedCount int) (*syncNetwork, *types.Receipt) {
-	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })
+	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 })
 	old := n.sendTransfer(0)
 	lastHeight := n.waitForBlocks(0, 10).CertifiedHeight
 	n.killValidator(0)
@@ -116,7 +116,7 @@ func TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator(t *testing.T) {
 func TestOperatorGivesUpTheHistoryOfADestroyedValidator(t *testing.T) {
 	runInParallel(t)
 	const successor = 1
-	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })}
+	n := &epochNetwork{syncNetwork: startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 })}
 	lost := n.sendTransfer(0)
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool {
 		return status.Sync.FirstRetainedHeight > lost.BlockNumber.Uint64()

@@ -139,7 +139,7 @@ func TestPrunedValidatorsProveAReceiptOfAnEarlierRulesVersionAgain(t *testing.T)
 	runInParallel(t)
 	retainedBlocks := []uint64{0, 512, 512, 512}
 	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) {
-		config.Sync.RetainedBlocks, config.Consensus.BlockInterval.Duration = retainedBlocks[0], 2*time.Millisecond
+		config.Sync.RetainedBlocks.Count, config.Consensus.BlockInterval.Duration = retainedBlocks[0], 2*time.Millisecond
 		retainedBlocks = retainedBlocks[1:]
 	}, func(genesis *protocol.Genesis) { genesis.InitialRulesVersion = 2 })
 	old := n.sendTransfer(0)

@@ -40,7 +40,7 @@ func (n *lenderNetwork) reorganizeOutput(outpoint string, flags ...string) {
 }
 
 func TestCustodianWithItsKeyAndATrustedBlockPaysAPayoutOfTheReleasedContractThroughAPrunedNode(t *testing.T) {
-	n := startLenderNetworkWithLimits(t, protocol.BlockLimits{BlockIntervalMilliseconds: 20}, func(config *node.Config) { config.Sync.RetainedBlocks = 512 })
+	n := startLenderNetworkWithLimits(t, protocol.BlockLimits{BlockIntervalMilliseconds: 20}, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 })
 	n.deployReleasedContract()
 	released, held := n.creditDeposit(), n.creditDeposit()
 	n.runLend("release", released, payeeAddress)

@@ -261,7 +261,7 @@ func TestValidatorSelectsASnapshotWhenItsPeersHavePruned(t *testing.T) {
 	const joiner, retainedBlocks = 3, 512
 	n := startSyncNetwork(t, 4, 1000, func(config *node.Config) {
 		allowFollower(config)
-		config.Sync.RetainedBlocks = retainedBlocks
+		config.Sync.RetainedBlocks.Count = retainedBlocks
 	})
 	n.killValidator(joiner)
 	pruned := n.sendTransfer(0)

@@ -21,7 +21,7 @@ func (n *syncNetwork) waitForPrunedPayloads(index int) {
 
 func TestSoleValidatorStopsAndKeepsTheStoresThatItCannotRecompute(t *testing.T) {
 	runInParallel(t)
-	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks = 512 }, setBlockInterval(10*time.Millisecond))
+	n := startSyncNetwork(t, 1, 1000, func(config *node.Config) { config.Sync.RetainedBlocks.Count = 512 }, setBlockInterval(10*time.Millisecond))
 	n.waitForPrunedPayloads(0)
 	receipt := n.sendTransfer(0) // Its payload makes the pruning durable.
 	n.killValidator(0)
@@ -71,7 +71,7 @@ func TestPruningSoleValidatorRecomputesItsChainFromColdFiles(t *testing.T) {
 	n.killValidator(0)
 	config, err := node.LoadConfig(n.getPath(0, "node.toml"))
 	require.NoError(t, err)
-	config.Sync.RetainedBlocks = height - 300
+	config.Sync.RetainedBlocks.Count = height - 300
 	require.NoError(t, configfile.WriteTOML(n.getPath(0, "node.toml"), config, 0o644))
 	n.startValidator(0)
 	n.waitUntil(0, func(status pinapi.NodeStatus) bool { return status.Sync.MissingBlockCount > 0 })

@@ -161,8 +161,8 @@ func (t *Tracker) syncCertificates(ctx context.Context) error {
 // scanSpans searches the retained spans up to that of the last stored certificate, and all below that of networkHeight, each once in a run.
 func (t *Tracker) scanSpans(ctx context.Context, networkHeight protocol.Height) error {
 	next := t.coverage.Load()
-	if retainedCount := protocol.Height(t.config.RetainedBlocks); retainedCount > 0 && networkHeight > retainedCount {
-		pruned := gaps.Range{First: 1, Last: getSpan(networkHeight - retainedCount).Last}
+	if limit := t.config.Retention.FindPruneLimit(networkHeight); limit > 0 {
+		pruned := gaps.Range{First: 1, Last: getSpan(limit).Last}
 		next = coverage{max(next.scannedHeight, pruned.Last), next.uncovered.RemoveRange(pruned), next.tails}
 	}
 	for ctx.Err() == nil {

@@ -88,7 +88,7 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 		var err error
 		v.Tracker, err = Open(Config{
 			GetTopology: func() collectors.Topology { return collectors.NewTopology(fixture.Network.ValidatorSet.Size()) },
-			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], RetainedBlocks: retainedBlocks,
+			Network:     fixture.Network, Signer: signer, Mesh: cluster.Meshes[index], Directory: directories[index], Retention: gaps.RetainBlocks(retainedBlocks),
 			Readiness: v.Monitor, WatchExecuted: v.executed.Watch, GetHeader: v.getHeader, Logger: slog.New(slog.DiscardHandler),
 			GetFinalized: fixture.Network.GenesisPayload, ListGaps: v.missing.Load, FindRecordedBlock: v.findRecordedBlock,
 		})

@@ -9,20 +9,19 @@ import (
 
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/durablefs"
-	"github.com/pinchain/pinchain/internal/protocol"
 )
 
 const restorationPollInterval = time.Second
 
 // Cleaner deletes the derived data that a Repairer has moved aside.
 type Cleaner struct {
-	Paths Paths
-	Chain *execution.Chain
-	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
-	RetainedBlocks uint64
-	GetSyncStatus  func() pinapi.SyncStatus
+	Paths         Paths
+	Chain         *execution.Chain
+	Retention     gaps.Retention
+	GetSyncStatus func() pinapi.SyncStatus
 }
 
 // Run waits until the node is current and holds every block that it retains, and then deletes the data.
@@ -36,6 +35,5 @@ func (c Cleaner) Run(ctx context.Context) error {
 }
 
 func (c Cleaner) hasRetainedBlocks() bool {
-	missingHeight, retainedCount := c.Chain.ListGaps().GetHighest().Last, protocol.Height(c.RetainedBlocks)
-	return missingHeight == 0 || retainedCount > 0 && missingHeight+retainedCount <= c.Chain.Head().Load().Height()
+	return c.Chain.ListGaps().GetHighest().Last <= c.Retention.FindPruneLimit(c.Chain.Head().Load().Height())
 }

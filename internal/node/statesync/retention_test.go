@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
@@ -36,9 +37,9 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	maySkip := func(own uint64, peers ...uint64) bool {
 		h = newHarness(t, 1)
 		h.ExtendSource(20)
-		h.joiner.config.RetainedBlocks = own
+		h.joiner.config.Retention = gaps.RetainBlocks(own)
 		for index, server := range h.servers {
-			server.config.RetainedBlocks = peers[index]
+			server.config.Retention = gaps.RetainBlocks(peers[index])
 		}
 		if hasPayloads {
 			h.copyPayloads(5)

@@ -95,7 +95,7 @@ func TestInvalidSettingsNameTheirKey(t *testing.T) {
 	for key, settings := range map[string]Settings{
 		"sync.route":                {Route: "fast", ServeMiBPerSecond: 1},
 		"sync.serve_mib_per_second": {Route: RouteAuto},
-		"sync.retained_blocks":      {Route: RouteAuto, ServeMiBPerSecond: 1, RetainedBlocks: history.MinRetainedBlocks - 1},
+		"sync.retained_blocks":      {Route: RouteAuto, ServeMiBPerSecond: 1, RetainedBlocks: RetainedSpan{Count: history.MinRetainedBlocks - 1}},
 	} {
 		require.ErrorContains(t, settings.Validate(), key)
 	}

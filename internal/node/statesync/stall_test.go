@@ -24,7 +24,7 @@ func (h *harness) pruneSource(limit protocol.Height) {
 	require.NoError(h.t, h.servers[0].config.Payloads.PrunePayloads(limit))
 	require.NoError(h.t, h.Source.Chain.PruneBlocks(limit))
 	for _, server := range h.servers {
-		server.config.RetainedBlocks = uint64(h.Source.Chain.Head().Load().Height() - limit)
+		server.config.Retention = gaps.RetainBlocks(uint64(h.Source.Chain.Head().Load().Height() - limit))
 	}
 }
 
@@ -63,7 +63,7 @@ func (p prunedTracker) ObtainCertificate(ctx context.Context, heights gaps.Range
 
 // startReplayBesideEmptyPeer starts joiner with RouteReplay. One server reports 0 instead of pruneLimit, as after a loss of its payload log.
 func (h *harness) startReplayBesideEmptyPeer(pruneLimit protocol.Height) {
-	h.servers[0].config.RetainedBlocks, h.servers[0].config.Payloads = 0, h.joiner.config.Payloads
+	h.servers[0].config.Retention, h.servers[0].config.Payloads = nil, h.joiner.config.Payloads
 	h.joiner.config.Checkpoints = prunedTracker{h.joiner.config.Checkpoints, pruneLimit}
 	h.joiner.config.Route, h.joiner.selector.route = RouteReplay, RouteReplay
 	h.startSyncers(h.joiner)

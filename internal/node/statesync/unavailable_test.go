@@ -18,7 +18,7 @@ func TestValidatorsThatStopPruningTogetherCanGiveUpThePrunedHistory(t *testing.T
 	h.ExtendSource(20)
 	h.pruneSource(10)
 	for _, server := range h.servers {
-		server.config.RetainedBlocks = 0
+		server.config.Retention = nil
 	}
 	config := h.servers[0].config
 	config.Mesh, config.Signer = h.joiner.config.Mesh, h.joiner.config.Signer

@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node"
@@ -40,8 +39,6 @@ type NodeOptions struct {
 	// SeedAddresses locate current validators, for a node that joins a running network.
 	SeedAddresses []string
 	Profile       Profile
-	// BlockInterval, unless 0, is that of the network. Only ProfilePruned uses it.
-	BlockInterval time.Duration
 }
 
 func (o NodeOptions) validate() error {
@@ -49,9 +46,6 @@ func (o NodeOptions) validate() error {
 		node.CheckAddress("--rpc", o.RPCAddress), checkExternalPeers(o.ExternalPeers), o.Profile.validate())
 	for _, address := range o.SeedAddresses {
 		err = cmp.Or(err, checkDialAddress("--seed-address", address))
-	}
-	if err == nil && o.BlockInterval != 0 && (o.BlockInterval < time.Millisecond || o.Profile != ProfilePruned) {
-		return fmt.Errorf("--block-interval is %s, expected at least 1ms, and only with --profile %s", o.BlockInterval, ProfilePruned)
 	}
 	if err == nil && o.ListenAddress != "" {
 		return node.CheckAddress("--listen", o.ListenAddress)
@@ -68,6 +62,9 @@ func (o NodeOptions) buildConfig() node.Config {
 	config.Name, config.RPC.ListenAddress, config.External.Peers = o.Name, o.RPCAddress, o.ExternalPeers
 	config.Validators.ListenAddress = cmp.Or(o.ListenAddress, net.JoinHostPort(host, port))
 	config.Validators.SeedAddresses = o.SeedAddresses
+	if o.Profile == ProfilePruned {
+		config.Sync.RetainedBlocks.Duration = prunedSpan
+	}
 	return config
 }
 
@@ -82,9 +79,6 @@ func InitializeNode(options NodeOptions) (*ValidatorFile, error) {
 		return nil, fmt.Errorf("--external-network: %w", err)
 	}
 	config := options.buildConfig()
-	if err := options.applyProfile(&config); err != nil {
-		return nil, err
-	}
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}

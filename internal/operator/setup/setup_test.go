@@ -17,10 +17,10 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/node"
+	"github.com/pinchain/pinchain/internal/node/statesync"
 	"github.com/pinchain/pinchain/internal/platform/configfile"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
-	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 )
 
 const testAccount = "0x00000000000000000000000000000000000000aa"
@@ -81,7 +81,7 @@ func TestInitializeNodeReplacesNoKeyOrConfiguration(t *testing.T) {
 }
 
 func TestProfileSetsTheRetainedBlocks(t *testing.T) {
-	for profile, expected := range map[Profile]uint64{ProfileArchive: 0, ProfilePruned: 864_000} {
+	for profile, expected := range map[Profile]statesync.RetainedSpan{ProfileArchive: {}, ProfilePruned: {Duration: 24 * time.Hour}} {
 		options := newNodeOptions(t, 0)
 		options.Profile = profile
 		_, err := InitializeNode(options)
@@ -221,25 +221,4 @@ func TestInitializeNodeMarksOnlyANewKeyAsUnused(t *testing.T) {
 		require.NoError(t, os.RemoveAll(config.KeyFile+".continuity"))
 		require.NoError(t, os.Remove(filepath.Join(options.Directory, ConfigFileName)))
 	}
-}
-
-func TestPrunedProfileKeepsADayAtTheBlockIntervalOfTheNetwork(t *testing.T) {
-	genesis := protocoltest.NewFixture(t, 1, func(genesis *protocol.Genesis) {
-		genesis.SetLimits(protocol.BlockLimits{BlockIntervalMilliseconds: 50})
-	}).Network.Genesis
-	for interval, expected := range map[time.Duration]uint64{0: 1_728_000, time.Second: 86_400} {
-		options := newNodeOptions(t, 0)
-		options.Profile, options.BlockInterval = ProfilePruned, interval
-		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
-		require.NoError(t, configfile.WriteJSON(filepath.Join(options.Directory, "genesis.json"), genesis, 0o600))
-		_, err := InitializeNode(options)
-		require.NoError(t, err)
-		config, err := node.LoadConfig(filepath.Join(options.Directory, ConfigFileName))
-		require.NoError(t, err)
-		require.Equal(t, expected, config.Sync.RetainedBlocks, interval)
-	}
-	options := newNodeOptions(t, 0)
-	options.Profile, options.BlockInterval = ProfilePruned, -time.Second
-	_, err := InitializeNode(options)
-	require.ErrorContains(t, err, "--block-interval is -1s")
 }

@@ -110,11 +110,18 @@ func WriteJSON(path string, value any, mode os.FileMode) error {
 
 // WriteTOML stores value as TOML.
 func WriteTOML(path string, value any, mode os.FileMode) error {
-	content, err := toml.Marshal(value)
+	content, err := EncodeTOML(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return Write(path, content, mode)
+}
+
+// EncodeTOML returns the content of WriteTOML. A type with a method MarshalTOML selects its own TOML type.
+func EncodeTOML(value any) ([]byte, error) {
+	var content bytes.Buffer
+	err := toml.NewEncoder(&content).EnableMarshalerInterface().Encode(value)
+	return content.Bytes(), err
 }
 
 // Write replaces the file at path with content. After a power loss the file holds either the old

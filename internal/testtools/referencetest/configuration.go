@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pinchain/pinchain/internal/platform/configfile"
 )
 
 // FormatConfiguration returns a Markdown table of the keys of the struct defaults, and a section for each of its TOML tables.
@@ -24,7 +25,7 @@ func FormatConfiguration(t *testing.T, defaults any) string {
 			fmt.Fprintf(&sections, "\n## `[%s]`\n\n%s\n%s", name, formatCell(description), FormatConfiguration(t, value.Interface()))
 			continue
 		}
-		line, err := toml.Marshal(map[string]any{name: value.Interface()})
+		line, err := configfile.EncodeTOML(map[string]any{name: value.Interface()})
 		require.NoError(t, err)
 		defaultValue := strings.TrimSpace(strings.TrimPrefix(string(line), name+" = "))
 		fmt.Fprintf(&keys, "| `%s` | `%s` | %s |\n", name, defaultValue, formatCell(description))

@@ -6,10 +6,18 @@
 
 **Cause.** It divided by the node's default interval, although the interval is a limit of the network.
 
-**Fix.** It uses the interval of a genesis file in the directory, or the new flag `--block-interval`, because the first operators run `init` before that file exists.
+**First fix.** It used the interval of a genesis file, or of a new flag. The count still did not follow a later change of the interval.
 
-**Limit.** `sync.retained_blocks` is a count, so it does not follow a later change of the interval.
+**Fix.** `sync.retained_blocks` also takes a duration, which the profile writes, and the flag is gone. The node counts each block at the interval of its epoch, as it does for `state.history`.
+So the first retained block never moves back or jumps at a change. Two nodes compare the counts that they will reach in the latest epoch.
 
-**Cost.** None.
+| Rejected | Why |
+|---|---|
+| A count that is scaled at the start of each epoch | A longer interval would at once prune blocks of the last day. A shorter one would report pruned blocks as missing. |
+| A second key for the duration | An operator who sets `sync.retained_blocks = 0`, as the runbook says, would go on pruning. |
 
-**Test.** `TestPrunedProfileKeepsADayAtTheBlockIntervalOfTheNetwork`.
+**Elsewhere.** `sync.cold_after` uses the latest interval for all blocks, which only moves files earlier or later.
+
+**Cost.** None. An existing `node.toml` keeps its count until its operator replaces it by `'24h'`.
+
+**Tests.** `TestRetainedDurationFollowsChangesOfTheBlockInterval` replaces an expected failure. `TestRetainedBlocksKeepTheirTypeInTheFile` covers the file.

@@ -20,7 +20,7 @@ const (
 // watchArchives warns a pruning node's operator while too few of its peers keep the whole history, from which the
 // network can be replayed. Pruning continues, because a full disk would stop the validator.
 func (k *Keeper) watchArchives(ctx context.Context) error {
-	for k.config.RetainedBlocks > 0 && concurrency.Sleep(ctx, archivePollInterval) {
+	for k.config.Retention != nil && concurrency.Sleep(ctx, archivePollInterval) {
 		k.checkArchives(ctx)
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -29,9 +30,9 @@ func TestPruningNodeReportsTooFewArchives(t *testing.T) {
 				_, err = h.joiner.config.Chain.Execute(t.Context(), payload)
 				require.NoError(t, err)
 			}
-			h.joiner.config.RetainedBlocks = 10
+			h.joiner.config.Retention = gaps.RetainBlocks(10)
 			for index, server := range h.servers {
-				server.config.RetainedBlocks = test.peerRetainedBlocks[index]
+				server.config.Retention = gaps.RetainBlocks(test.peerRetainedBlocks[index])
 			}
 			if test.havePeersGap {
 				require.NoError(t, h.servers[0].config.Payloads.PrunePayloads(1))

@@ -91,11 +91,7 @@ func (k *Keeper) pruneHistory() error {
 
 // getPruneLimit returns the highest height that is not retained, or 0.
 func (k *Keeper) getPruneLimit() protocol.Height {
-	executedHeight, retainedCount := k.getExecutedHeight(), protocol.Height(k.config.RetainedBlocks)
-	if retainedCount == 0 {
-		return 0
-	}
-	return executedHeight - min(executedHeight, retainedCount)
+	return k.config.Retention.FindPruneLimit(k.getExecutedHeight())
 }
 
 // listNeededGaps returns what to backfill. Until the node is current, that is only what execution needs.

@@ -26,7 +26,7 @@ const (
 // gapReport is the reply to any request on p2p.ChannelGapReport, in RLP. It selects routes and
 // requests. No report makes a node give up history.
 type gapReport struct {
-	// RetainedBlocks is the sender's setting, by which it retains no block up to PruneLimit.
+	// RetainedBlocks is the sender's gaps.Retention.CountSteadyBlocks. It retains no block up to PruneLimit.
 	RetainedBlocks uint64
 	PruneLimit     protocol.Height
 	// The heights for which the sender lacks, or does not retain, each kind of data.
@@ -67,7 +67,7 @@ func (k *Keeper) serveGapReport(quorum.ValidatorIndex, []byte) ([]byte, error) {
 	}
 	payloads, chain := k.config.Payloads, k.config.Chain
 	return protocol.MustEncodeRLP(gapReport{
-		RetainedBlocks: k.config.RetainedBlocks, PruneLimit: pruneLimit, Headers: buildSet(chain.ListGaps()),
+		RetainedBlocks: k.config.Retention.CountSteadyBlocks(), PruneLimit: pruneLimit, Headers: buildSet(chain.ListGaps()),
 		Payloads: buildSet(addDefiniteLoss(payloads.ListGaps(), payloads.GetColdLoss())), Blocks: buildSet(addDefiniteLoss(chain.ListGaps(), chain.GetColdLoss())),
 	}), nil
 }

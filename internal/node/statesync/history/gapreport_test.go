@@ -79,7 +79,7 @@ func TestPayloadIsUnservedOnlyIfEveryPeerLacksIt(t *testing.T) {
 		h := newHarness(t)
 		h.ExtendSource(20)
 		for index, server := range h.servers {
-			server.config.RetainedBlocks = retentions[index]
+			server.config.Retention = gaps.RetainBlocks(retentions[index])
 		}
 		h.cluster.Start()
 		require.Equal(t, expected, h.joiner.PollUnservedHeight(t.Context()))

@@ -63,7 +63,7 @@ type Readiness interface {
 type Config struct {
 	// These four are the keys of [sync] with the same names.
 	ServeMiBPerSecond uint16
-	RetainedBlocks    uint64
+	Retention         gaps.Retention
 	ColdDirectory     string
 	ColdAfter         time.Duration
 

@@ -51,7 +51,7 @@ func TestNewPeerEndsTheBackoffOfOrphanedBranches(t *testing.T) {
 func TestBranchOfPrunedBlocksIsNotMissing(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)
-	h.servers[0].config.RetainedBlocks = 1
+	h.servers[0].config.Retention = gaps.RetainBlocks(1)
 	s := h.startOrphanBackfill(lostReorg)
 	h.waitForMissingBranches(0)
 	require.Contains(t, s.getStatus().History.Pruned, "branches:1")

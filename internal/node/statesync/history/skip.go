@@ -75,16 +75,13 @@ func (k *Keeper) IsPayloadStored(height protocol.Height) bool {
 // ArePeersRetaining reports whether peers claim to keep every block above executedHeight that this node retains.
 // While this node may hold the only copy of their payloads, one of those peers must be honest. startHeight is the last payload that the log held at the start.
 func (k *Keeper) ArePeersRetaining(ctx context.Context, startHeight, executedHeight protocol.Height) bool {
-	missingCount, unneededHeight := 1, executedHeight
+	missingCount, unneededHeight := 1, max(executedHeight, k.config.Retention.FindPruneLimit(k.config.Readiness.GetHeights().Network))
 	if next := executedHeight + 1; next <= startHeight && k.IsPayloadStored(next) || k.findColdHeight(kindPayload, gaps.Range{First: next, Last: next}) > 0 {
 		missingCount = k.config.Network.ValidatorSet.WeakQuorum()
 	}
-	if networkHeight, retainedCount := k.config.Readiness.GetHeights().Network, protocol.Height(k.config.RetainedBlocks); retainedCount > 0 {
-		unneededHeight = max(executedHeight, networkHeight-min(networkHeight, retainedCount))
-	}
 	// The zero report of a failed request would claim every block, so the replies are pointers.
 	for _, report := range peerpoll.PollPeers[*gapReport](ctx, k.config.Logger, k.gapReportService, k.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
-		if report != nil && report.retainsBlocksAbove(unneededHeight, k.config.RetainedBlocks) {
+		if report != nil && report.retainsBlocksAbove(unneededHeight, k.config.Retention.CountSteadyBlocks()) {
 			missingCount--
 			if missingCount == 0 {
 				return true
