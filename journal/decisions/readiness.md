@@ -28,7 +28,7 @@ The window is 1.6 s and no longer 8 blocks. Running the old test cases at 50 and
 
 | Other settings that counted blocks | Now |
 |---|---|
-| Lag at which a validator stops signing: 32 | 3.5 s, as the lease allows, and at most 128 blocks. With 8 s, `TestScenarioCatchUp` saw votes of validators that were still catching up. |
+| Lag at which a validator stops signing: 32 | 3.5 s, as the lease allows, and at most 128 blocks. With 8 s, `TestScenarioCatchUpByEachRouteFromEveryDiskState` saw votes of validators that were still catching up. |
 | Oldest acceptable snapshot: 512 | 100 s |
 | Start of a long replay: 128 | 25 s |
 | Snapshots held: 64 | 96, which covers a lifetime at 100 ms |

@@ -62,8 +62,8 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 
 | Strict form | Test | State |
 |---|---|---|
-| Six censoring leaders miss the deadline at half of the capacity | `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity` | Passes. |
-| One outbidding wallet hardly delays users at 30% load | `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` | Passes since [its fix](../bugs/transactions/one-wallet-outbids-all.md). It had failed with 1.32 s against a limit of 1 s. |
+| Six censoring leaders miss the deadline at half of the capacity | `TestPathCases`: "six leaders censor one sender at half of the capacity" | Passes. |
+| One outbidding wallet hardly delays users at 30% load | `TestPathCases`: "one costly wallet at ten times the tip" | Passes since [its fix](../bugs/transactions/one-wallet-outbids-all.md). It had failed with 1.32 s against a limit of 1 s. |
 | A repaired sender of `extreme_messages` needs no restart | `failover.toml` | Passes. |
 | Superfinality and agreement hold under each lie, for users without a tip | `TestHonestValidatorsTolerateEachLie` | Passes. In three runs, no lie needed a second term. |
 | 30 s of `extreme_messages` beside forged votes; 45 s of invalid proposals | `lying-leaders.toml` | See [its runs](../bugs/consensus/lying-leaders-miss-bounds.md). |
@@ -71,12 +71,12 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | Further faults after a costly leader | `lying-leaders.toml` | The same |
 | A p99 of 1.5 s directly after a costly leader | `hostile.toml` | Fails on 6 cores, as the weaker bound does. It was not run on the 16 that it is written for. |
 | Retries have a byte budget, and the lowest nonces go first | `TestEveryRetrySpendsItsBudgetOnTheLowestNonces` | Passes. |
-| An exhausted relay quota hides no censorship | `TestExhaustedRelayQuotaHidesNoCensorship` | Passes. |
+| An exhausted relay quota hides no censorship | `TestUnpaidTransactionsExhaustOnlyTheBudgetOfTheirOrigin` | Passes. The rebuilt pool has a budget for each entry node instead of that quota. |
 | A node drops transactions after 100 receipts | `TestNodeThatAcceptsAndDropsCostsANewClientOneHedge` | Passes. |
-| Tips rise from 10 to 60 | `TestSixfoldRiseOfTipsCannotGrowTheBacklog` | Passes. |
+| Tips rise from 10 to 60 | `TestRisingTipsCannotGrowTheBacklog` | Passes. |
 | The latency bound allows 100 ms before a hedge | `TestHotSenderUsesOneNodeAndLeavesAFaultyOne` | Passes. |
 | A refused sender with a backlog of over 6 s does not move | `TestRefusedSenderPausesWithoutAMoveIfItsBacklogIsOld` | Passes. |
-| An overload after a warm-up skips nothing | `TestOverloadAfterAWarmUpSkipsNoTransaction` | Passes. |
+| An overload after a warm-up skips nothing | `TestSelectedTransactionsAlwaysExecute`, `TestCutTailIsProposedAgainOnceTheBlockIsSpeculated` | No longer this form: the rebuilt pool may overfill a block, and proposes the excess again. |
 | On one machine, an invalid proof just before a lie is a violation | `TestAgreement` | Passes. |
 | An older offer is not sent after its replacement | `TestOlderOfferIsNotSentAfterItsReplacement` | Passes. |
 | Each planted consensus bug is caught within the seeds that the real code gets | `TestPlantedBugsAreCaught` | Passes: both now get 999. |
@@ -84,13 +84,13 @@ An expected failure uses `knownbug.ExpectFailure`, and the weaker test remains b
 | A validator loses power directly after the first blocks | `TestEngineSurvivesDiskLossAndFullRestart` | Passes without a wait before the first power loss, with keys that start as unused. It still waits for the recovery of the emptied validator before it stops another: see the next row. |
 | A validator with an emptied disk votes while another is down | `TestEngineSurvivesDiskLossWhileAnotherValidatorIsDown` | No longer an expected failure, and no longer this form: the test requires that it does *not* vote. Of its two peers one may lie and the other may have been cut off, so their replies cannot bound its lost votes. It also requires blocks once the third returns. |
 | The wait for a header has its own timeout | `TestHeadersAreFollowedWhileIndexingIsSuspended` | Passes. |
-| f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Expected failure: see below. |
+| f faulty leaders at most double the timeout | `TestFaultyLeadersAtMostDoubleTheTimeout` | Passes, but the first doubling follows 10 failed terms instead of 8. |
 
-## A stricter backoff that the product does not meet
+## A stricter backoff that the product did not meet
 
 A test once required that f faulty leaders at most double the timeout, and only after 8 failed terms. That was a tuning, and no promise. With it, 150 machines under load kept changing leaders, and each change added to the load.
 The earlier backoff has a cost: 4 of 1,008 simulated onsets have a block gap above 5 s, up to 7.1 s. No tuning bounds that gap, because any number of faulty leaders can follow each other.
-`TestFaultyLeadersAtMostQuadrupleTheTimeout` fixes every factor, and `TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds` bounds their sum.
+`TestFaultyLeadersAtMostDoubleTheTimeout` now fixes every factor, and `TestTimeoutsOfSixFaultyLeadersTotalUnderFiveSeconds` bounds their sum.
 
 ## Changed tests that are as strict
 
@@ -107,8 +107,8 @@ A model reviewer that wrote neither change compared these with their earlier for
 |---|---|
 | The refusal of a sole validator's partial restore | `TestCorruptionOutsideDerivedDataDoesNotDiscardIt` hung until the package's timeout. `runFailingProgram` now has a timeout, at which the test fails. |
 | The default of `--valid-for` | `TestOperatorsChangeARunningNetwork` fails on the expiry `never`. |
-| `BacklogMeter.ObserveTerm` | `TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted` fails. |
-| Only the local or only the network reset of `BacklogMeter` | That test passed. The new `TestCostlyBlocksOfAnEarlierTermDoNotConfirmOneSlowMeasurement` fails for each. No test asserts the node's call of `ObserveTerm`. |
+| `BacklogMeter.ObserveTerm` | ~~`TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted`~~ fails. |
+| Only the local or only the network reset of `BacklogMeter` | That test passed. The new ~~`TestCostlyBlocksOfAnEarlierTermDoNotConfirmOneSlowMeasurement`~~ fails for each. No test asserts the node's call of `ObserveTerm`. |
 
 ## Slow disks
 

@@ -8,10 +8,10 @@ and two devnets with the simulator. This is no audit by a security firm. It ran 
 | Defect | Evidence | Fix | Test |
 |---|---|---|---|
 | With a price quorum and a timelock, an admin that was also one feeder could force any price at once, and so seize the collateral of every loan. | It forced a price of 1 base unit. | Above a quorum of 1, another account must approve. | `testAdminThatIsAFeederCannotForceAPriceAloneUnderAQuorum` |
-| After any key addition, the admin could at once spend a tenth of each older deposit as a migration fee. | A fee of 0.1 coin was accepted. | The fee is also bounded by the highest fee rate, which is timelocked: 29,040 satoshis from a single key by default. | `testMigrationFeeIsWithinTheFeeRateBounds`, `TestMigrationFeeIsAtMostATenth...` |
+| After any key addition, the admin could at once spend a tenth of each older deposit as a migration fee. | A fee of 0.1 coin was accepted. | The fee is also bounded by the highest fee rate, which is timelocked: 29,040 satoshis from a single key by default. | `testMigrationFeeIsWithinTheFeeRateBounds`, `TestMigrationFeeIsAtMostATenthAndTheCostAtTheHighestFeeRate` |
 | During a reorg, a borrower could write off its own debt. It evicted the impaired deposit from a full position, liquidated the 32 small ones, supplied at the reduced share value, and repaid when the deposit returned. | It regained 32,716 of 34,848 DUSD. The only other lender's 100,000 became 67,284. | After the eviction of an impaired deposit, only an admin writes off. | `testBorrowerCannotWriteOffTheDebtOfAnImpairedDeposit` |
-| The upgrade steps kept the old custodian running through the upgrade, and relied on a pause. Version 4 permits a release without debt during a pause, and the old custodian pays it with its own txid. | On a devnet the payee was paid, but the payout read `STOLEN`, and the theft alarm fired. | The steps stop that custodian first, and `lend upgrade` says so. No program can enforce it, because the old custodian reads only unchanged views. | `TestUpgradeIgnoresOnlyTheNamedPayout...` checks the notice |
-| `--ignore-payout` exempted an unpaid migration. Version 4 can neither pay nor reissue that, so its successor would count as collateral and never be payable. | From the code; the precondition passed in a test. | The precondition does not exempt it. | `TestUpgradeOfVersion3KeepsLoans...` |
+| The upgrade steps kept the old custodian running through the upgrade, and relied on a pause. Version 4 permits a release without debt during a pause, and the old custodian pays it with its own txid. | On a devnet the payee was paid, but the payout read `STOLEN`, and the theft alarm fired. | The steps stop that custodian first, and `lend upgrade` says so. No program can enforce it, because the old custodian reads only unchanged views. | `TestUpgradeIgnoresOnlyTheNamedPayoutAndCanBeRepeated` checks the notice |
+| `--ignore-payout` exempted an unpaid migration. Version 4 can neither pay nor reissue that, so its successor would count as collateral and never be payable. | From the code; the precondition passed in a test. | The precondition does not exempt it. | `TestUpgradeOfVersion3KeepsLoansAndPayoutsAndMigratesToAQuorum` |
 
 ## Weaknesses that remain
 

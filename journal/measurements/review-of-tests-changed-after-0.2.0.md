@@ -17,7 +17,7 @@ No scenario file, seed or benchmark mix changed. The table omits changes that on
 | `failover`, `catchup` | 12 cores instead of 8; evidence from the log and from healthy validators; a later term's resignation counts | Justified: load, limits and minimum counts are unchanged, and the index must still be behind. |
 | Overload at the gas limit, benchmark with separate roles, path case "costly leader", payload files, custodian's alarms, released rules | Fewer exemptions | Stricter |
 | First start of a key, restores beside a validator that is down, `TestNoBlockPrecedesTheGenesisTime`, twins | They name the absent validator, or start all | Justified: the old start rule was the bug, and the assertions on forks remain. In a run of the restore beside a liar, the voting states equal those at e5b9a898. |
-| `TestPermissionCoversOneEpochAndNoBackup` | A permission covers later epochs | Justified: the old rule was a bug. Earlier epochs and backups stay excluded. |
+| ~~`TestPermissionCoversOneEpochAndNoBackup`~~ | A permission covers later epochs | Justified: the old rule was a bug. Earlier epochs and backups stay excluded. |
 | `TestStateReadsOverlapOnceTheyWaitForTheDisk` | It reads the device through a file of its own | As strict |
 | Consensus simulation | An unused key starts with a current log | As strict: as before, it votes at once. The restore seeds cover the first start. |
 | `TestStoreOfAnEarlierReleaseIsAdoptedOnce` | A write between the starts | Justified: the first write now creates the record. |

@@ -3,7 +3,7 @@
 An independent model reviewer, which wrote none of the changes, read every change to an existing test, simulation model or checker from 77351c8d to be11ba2f, and compared the names of the test functions at both commits.
 Where a test looked weaker, it ran the earlier form on the new code, and restored that form if it passed. The verdicts are model-labelled. Those without a run come from reading; no end-to-end test was run.
 
-No scenario file, seed generator or limit of `pathcheck` changed. Each of the five test functions that disappeared has a successor, and `BenchmarkVerifyBatch` covers the deleted `BenchmarkSums`. The table omits changes that only follow a new name or only add assertions, and changes to tests that are newer than 77351c8d.
+No scenario file, seed generator or limit of `pathcheck` changed. Each of the five test functions that disappeared has a successor, and `BenchmarkVerifyBatch` covers the deleted ~~`BenchmarkSums`~~. The table omits changes that only follow a new name or only add assertions, and changes to tests that are newer than 77351c8d.
 
 For the random seeds with under 40% of the rates as capacity, the reviewer compared each seed's machines, streams and terms with [the promise](../../docs/design/transactions.md#what-you-can-rely-on), and reran it at 037b453c.
 

@@ -34,7 +34,7 @@ Not examined: the vector code of Keccak and the state hash, the hand-written enc
 | The voter's 400 messages; all five properties in `TestPathRandomLoad`; four cases without an expected failure | These were expected failures or only logged. |
 | Expected failures of the 49 liars, of hanging leaders and of the fastest third | Each pattern is narrower. |
 | The block rate of a leader; the doubling of timeouts | One block an interval instead of two. The first doubling follows 10 failures; the former expected failure asked for 8, and the former behavior was 3. |
-| `ordering/backlog_test.go`, `TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout` | The mechanism is deleted. Under rules versions 2 and 3 nothing replaces it, and a node warns about that. |
+| `ordering/backlog_test.go`, ~~`TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout`~~ | The mechanism is deleted. Under rules versions 2 and 3 nothing replaces it, and a node warns about that. |
 | End-to-end tests with the interval in the genesis | The intervals and assertions are equal. One sole-validator test keeps 10 ms after its restart, which prunes faster. |
 | Meter tests that name version 3, or build small budgets differently | The assertions are equal, and the digest of versions 2 and 3 is unchanged. Two properties of the meter now have no test under version 4; they hold by reading. |
 | Cancellation tests of the meter | Their mechanism is deleted. `TestCancellationStopsEachTier` covers code with and without jumps. |
@@ -46,10 +46,10 @@ Not examined: the vector code of Keccak and the state hash, the hand-written enc
 
 | Change | Verdict |
 |---|---|
-| `TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt` deleted | It had no replacement, and the behavior had regressed. Fixed, with a new test. |
+| ~~`TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt`~~ deleted | It had no replacement, and the behavior had regressed. Fixed, with a new test. |
 | "Overload on slow machines" is now an expected failure | This records a regression; the bound is unchanged. |
 | "Costly leader on slow cores" expects other failures, and runs one seed instead of two | It may now violate property 2 and its bound of 8 s, but no longer property 3. This also records a regression. |
-| `TestByzantineEntryNodeCannotFrameAnHonestLeader` and the test of colluding entry nodes deleted | The simulator's `FrameLeader` covers withheld, gapped, underpriced and conflicting transactions, and unit tests cover wrong estimates. No test covers a full quota at the leader or funding after a rejection. The code handles both, by reading. |
+| ~~`TestByzantineEntryNodeCannotFrameAnHonestLeader`~~ and the test of colluding entry nodes deleted | The simulator's `FrameLeader` covers withheld, gapped, underpriced and conflicting transactions, and unit tests cover wrong estimates. No test covers a full quota at the leader or funding after a rejection. The code handles both, by reading. |
 | Two expected failures deleted: variants for each witness, and an omitted restricted entry | Both issues remain, without a test. |
 | Tests of refusals without full blocks, and of the tip suggestion while blocks are empty | The behavior was removed on purpose. |
 

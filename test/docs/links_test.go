@@ -1,4 +1,5 @@
-// Package docs checks that the links between the repository's Markdown files, and the references to them in other files, resolve.
+// Package docs checks that the links between the repository's Markdown files, and the references to them in other files, resolve,
+// and that the tests which those files name exist.
 package docs
 
 import (
@@ -94,25 +95,31 @@ func parseSource(filePath string, content []byte) document {
 	return parsed
 }
 
-// readDocuments parses every Markdown and source file of repository, and returns them by path.
-func readDocuments(repository fs.FS) (map[string]document, error) {
-	documents := map[string]document{}
-	err := fs.WalkDir(repository, ".", func(filePath string, entry fs.DirEntry, err error) error {
+// visitFiles calls visit for every Markdown and source file of repository.
+func visitFiles(repository fs.FS, visit func(filePath string, content []byte) error) error {
+	return fs.WalkDir(repository, ".", func(filePath string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
 		}
 		if entry.IsDir() && skippedDirectories.MatchString(filePath) {
 			return fs.SkipDir
 		}
-		isMarkdown := path.Ext(filePath) == ".md"
-		if !entry.Type().IsRegular() || (!isMarkdown && !slices.Contains(sourceExtensions, path.Ext(filePath))) {
+		if suffix := path.Ext(filePath); !entry.Type().IsRegular() || (suffix != ".md" && !slices.Contains(sourceExtensions, suffix)) {
 			return nil
 		}
 		content, err := fs.ReadFile(repository, filePath)
 		if err != nil {
 			return err
 		}
-		if isMarkdown {
+		return visit(filePath, content)
+	})
+}
+
+// readDocuments parses every Markdown and source file of repository, and returns them by path.
+func readDocuments(repository fs.FS) (map[string]document, error) {
+	documents := map[string]document{}
+	err := visitFiles(repository, func(filePath string, content []byte) (err error) {
+		if path.Ext(filePath) == ".md" {
 			documents[filePath], err = parseMarkdown(filePath, content)
 		} else {
 			documents[filePath] = parseSource(filePath, content)

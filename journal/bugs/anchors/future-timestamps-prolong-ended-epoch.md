@@ -22,5 +22,7 @@ Found by an independent model reviewer, by reading.
 
 **Cost.** After the external chain has paused for more than the period, a starting node waits for up to six blocks instead of two.
 
-**Tests.** `TestFiveFutureTimestampsDoNotMakeAnOldTipRecent`. `TestSixFutureTimestampsDoNotMakeAnOldTipRecent` is expected to fail.
+**Tests.** ~~`TestFiveFutureTimestampsDoNotMakeAnOldTipRecent`~~. ~~`TestSixFutureTimestampsDoNotMakeAnOldTipRecent`~~ is expected to fail.
 `TestNetworkOnSignetBecomesSuperfinal` mined two recent blocks on a chain from 2020 before its start, and now mines six.
+
+**Current tests.** `TestSeventeenFutureTimestampsDoNotMakeAnOldTipRecent`. `TestEighteenFutureTimestampsDoNotMakeAnOldTipRecent` is expected to fail.

@@ -20,6 +20,8 @@ A fix needs an end anchor with a proof that a hash verifies, such as f+1 preimag
 
 **Cost.** A new file, `end-scan-answered`, with one synced write for each external block.
 
-**Test.** `TestRestartedNodeWaitsOnlyForTheBlocksThatItMissed`, `TestStartingNodeDoesNotWaitForLaterBlocks`. With its part of the fix disabled, each named test failed.
+**Test.** ~~`TestRestartedNodeWaitsOnlyForTheBlocksThatItMissed`~~, ~~`TestStartingNodeDoesNotWaitForLaterBlocks`~~. With its part of the fix disabled, each named test failed.
 
 **Later.** The block at which the node answered is now part of the record of [a rule without timeouts](../../decisions/ended-epochs.md).
+
+**Current tests.** `TestRestartedNodeWaitsOnlyForTheUncertifiedAnchorsThatItMissed`.

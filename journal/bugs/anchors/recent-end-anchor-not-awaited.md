@@ -15,6 +15,8 @@
 
 **Cost.** The wait of 20 s for bodies that no peer serves begins at 9 such blocks, not at 65.
 
-**Test.** `TestStartingNodeWaitsForExactlyTheAnnouncedBlocksThatAreDeep`, `TestAnnouncedHeadersMakeAnEndAnchorDeepForAStartingNode` and `TestStartingNodeFollowsAGrowingChainUntilItsBacklogIsConstant`.
+**Test.** ~~`TestStartingNodeWaitsForExactlyTheAnnouncedBlocksThatAreDeep`~~, ~~`TestAnnouncedHeadersMakeAnEndAnchorDeepForAStartingNode`~~ and ~~`TestStartingNodeFollowsAGrowingChainUntilItsBacklogIsConstant`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestStartingNodeWaitsForAnnouncedDeepBlocksOfAFastChain` and `TestFirstConfirmationOfAnEndSuspendsANodeUntilItHasThatEnd`.

@@ -16,6 +16,8 @@ That applies to keys of the previous release, and to a key that moves to another
 
 **Cost.** Four small files until the first start.
 
-**Tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`, `TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, `TestKeyThatAFollowerGeneratesIsUnused`, `TestLossOfVotesOutlastsARestart`.
+**Tests.** ~~`TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilConsensusRuns`~~, `TestKeyIsUsedAfterARunWithAnotherDataDirectoryOrKeyPath`, `TestInitializeNodeMarksOnlyANewKeyAsUnused`, ~~`TestKeyThatAFollowerGeneratesIsUnused`~~, `TestLossOfVotesOutlastsARestart`.
 
 **Later.** The [continuity record](../../decisions/continuity-record.md) replaced these files.
+
+**Current tests.** `TestKeyIsUnusedOnlyInItsOriginalDirectoryUntilItVotes` and `TestOnlyGeneratedKeysAreUnused`.

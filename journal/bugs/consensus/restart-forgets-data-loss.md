@@ -13,4 +13,6 @@ A node with an empty disk that was killed between storing an epoch's parent payl
 
 **Changed test.** `TestEmptyValidatorResumesASnapshotAndReplaysFromGenesis` killed a second validator when the empty one had only probably polled it. It now waits for the end of that recovery.
 
-**Tests.** `TestDataLossIsStoredUntilTheRecoveredHeightIsDelivered`, `TestParentPayloadOnAnEmptyDiskIsNoEarlierEpoch`.
+**Tests.** `TestDataLossIsStoredUntilTheRecoveredHeightIsDelivered`, ~~`TestParentPayloadOnAnEmptyDiskIsNoEarlierEpoch`~~.
+
+**Current tests.** `TestDataThatEndsBeforeTheParentPayloadOfAnEpochIsNoBackup`.

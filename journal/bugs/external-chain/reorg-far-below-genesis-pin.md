@@ -15,4 +15,6 @@ On a node that is no archive, an orphaned branch ends at the first unobtainable 
 
 **Cost.** Memory for the headers of that branch during the walk.
 
-**Tests.** `TestWaitViewFetchesAnOrphanedPinFromAnyDepth`, `TestRestoreHeadersNeedsPeersOnlyForPrunedPayloads` and `TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain`. On real processes the validator is now current after 4 s.
+**Tests.** `TestWaitViewFetchesAnOrphanedPinFromAnyDepth`, `TestRestoreHeadersNeedsPeersOnlyForPrunedPayloads` and ~~`TestOrphanedBranchEndsAtTheBodiesThatOnlyArchiveNodesRetain`~~. On real processes the validator is now current after 4 s.
+
+**Current tests.** `TestOrphanedBranchNeedsItsBodiesBelowTheSpentWindowOfTheGenesisPin` and `TestReplayNeedsNoArchiveAfterAReorgFarBelowTheGenesisPin`.

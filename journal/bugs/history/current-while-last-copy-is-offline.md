@@ -12,5 +12,7 @@ Requests still get code 4444, which only says that this node cannot answer.
 
 **Cost.** If history is really lost, an unpruned node shows `backfilling` while any validator is down. Removing that validator may then need `--force`.
 
-**Test.** `TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks`. `TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned` had expected `current` beside an offline validator, and now runs all four.
+**Test.** ~~`TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks`~~. ~~`TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned`~~ had expected `current` beside an offline validator, and now runs all four.
 In the tester's script the first node no longer meets the runbook's condition while the second is down.
+
+**Current tests.** `TestStoppedValidatorWithTheOnlyCopyOfABranchIsNotRemovedSilently` and `TestOperatorGivesUpTheHistoryOfADestroyedValidator`. Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -11,4 +11,6 @@
 
 **Cost.** The reads repeat every 10 s, or so rarely that they take 1% of the time. The count can be that old.
 
-**Tests.** `TestOrphanedBranchWithADamagedBodyIsIncomplete`, `TestCompleteBranchThatLosesABodyIsMissingAgain` and `TestRepeatedRequestReachesTheOnlyHolderDespiteItsEarlierFailures`.
+**Tests.** `TestOrphanedBranchWithADamagedBodyIsIncomplete`, ~~`TestCompleteBranchThatLosesABodyIsMissingAgain`~~ and `TestRepeatedRequestReachesTheOnlyHolderDespiteItsEarlierFailures`.
+
+**Current tests.** `TestDamagedOrphanedBodyIsFetchedAgain`.

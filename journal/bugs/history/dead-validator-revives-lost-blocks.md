@@ -16,9 +16,11 @@ a new connection of that validator, a report that has the blocks, and any peer s
 
 **Cost.** One file, which exists only after a loss. Blocks that an operator copies onto a stopped validator do not prevent its removal until it has connected.
 
-**Changed test.** `TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks` stopped a validator that had reported the blocks as missing, so it asserted the bug. That validator now reconnects without a report first. The assertions are the same.
+**Changed test.** ~~`TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks`~~ stopped a validator that had reported the blocks as missing, so it asserted the bug. That validator now reconnects without a report first. The assertions are the same.
 
-**Tests.** That one, and `TestLostBlocksStayLostWhileAValidatorIsOffline`, which was an expected failure.
+**Tests.** That one, and ~~`TestLostBlocksStayLostWhileAValidatorIsOffline`~~, which was an expected failure.
 On four real processes, the three others stayed `current` after a kill and after one of them restarted, and removed the fourth without `--force`.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`.

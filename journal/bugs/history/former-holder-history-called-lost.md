@@ -15,4 +15,6 @@ At first a key did not count if another one had taken over its address, or if it
 
 **Cost.** If a former validator is destroyed with the only copy, unpruned nodes stay `backfilling` until `follower.refused_keys` lists the key, which their log names. No node can tell that from a stopped one. The same setting ends false reports from a leaked key.
 
-**Tests.** `TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator`, `TestCertificatesBelowALostRangeAreCopied` and `TestBlocksThatAFormerValidatorMayHoldAreNotLost`.
+**Tests.** `TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator`, `TestCertificatesBelowALostRangeAreCopied` and ~~`TestBlocksThatAFormerValidatorMayHoldAreNotLost`~~.
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`. Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -12,10 +12,12 @@
 **Cost.** If blocks are really lost, more former keys keep unpruned nodes `backfilling` until `follower.refused_keys` lists them: those that left before the upgrade, or never connected.
 
 **What cannot be fixed.** A destroyed node sends the same messages as a stopped one: none. A node that gives up its blocks after any finite time also does so in the run in which it is only stopped,
-and its `current` then lets the operator delete the last copy. Only an operator knows the difference. `TestBlocksOfADestroyedFormerValidatorAreGivenUp` is an expected failure.
+and its `current` then lets the operator delete the last copy. Only an operator knows the difference. ~~`TestBlocksOfADestroyedFormerValidatorAreGivenUp`~~ is an expected failure.
 
-**Changed test.** `TestBlocksThatAFormerValidatorMayHoldAreNotLost` expected no missing block for an unknown retention.
+**Changed test.** ~~`TestBlocksThatAFormerValidatorMayHoldAreNotLost`~~ expected no missing block for an unknown retention.
 
-**Tests.** That one, `TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt` and `TestNewValidatorLearnsTheRetentionOfAFormerOne`.
+**Tests.** That one, ~~`TestFormerKeyIsAHolderUnlessTheNodeAtItsAddressClaimsIt`~~ and ~~`TestNewValidatorLearnsTheRetentionOfAFormerOne`~~.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator` and `TestOperatorGivesUpTheHistoryOfADestroyedValidator`.

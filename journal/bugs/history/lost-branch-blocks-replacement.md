@@ -10,6 +10,8 @@
 
 **Cost.** The file `lost-branches.json`. A node with a new disk needs every validator connected, or [a quorum for a change](offline-validator-blocks-upgrade.md).
 
-**Test.** `TestBranchThatNoValidatorHoldsStopsCountingAsMissing`.
+**Test.** ~~`TestBranchThatNoValidatorHoldsStopsCountingAsMissing`~~.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestBranchThatNoValidatorHoldsIsMissingUntilItIsGivenUp`.

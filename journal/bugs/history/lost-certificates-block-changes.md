@@ -11,6 +11,8 @@ A span that can be signed again still counts, because a change would end that po
 
 **Cost.** The poll continues for as long as the certificates are missing. They stay in `missingBlockCount`, and their proofs are not restored.
 
-**Tests.** `TestValidatorThatLostTheLastCopyOfCertificatesBecomesCurrent` and `TestMissingCertificatesCountWhileANodeMayStoreOrSignThem` failed without the fix.
+**Tests.** ~~`TestValidatorThatLostTheLastCopyOfCertificatesBecomesCurrent`~~ and ~~`TestMissingCertificatesCountWhileANodeMayStoreOrSignThem`~~ failed without the fix.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestCurrentValidatorsProveAReceiptWhoseCertificatesAreLost`.

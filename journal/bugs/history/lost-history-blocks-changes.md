@@ -9,4 +9,6 @@
 
 **Cost.** A lost branch counts for 40 s, until the node [saves the verdict](lost-branch-blocks-replacement.md). One that only an offline removed node holds, after a forced change, is not shown.
 
-**Tests.** `TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent` and `TestBranchThatNoValidatorHoldsStopsCountingAsMissing`.
+**Tests.** `TestBackfillCopiesTheBlocksBelowLostRangesBeforeItIsCurrent` and ~~`TestBranchThatNoValidatorHoldsStopsCountingAsMissing`~~.
+
+**Current tests.** `TestBranchThatNoValidatorHoldsIsMissingUntilItIsGivenUp`.

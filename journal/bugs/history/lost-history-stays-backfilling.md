@@ -14,7 +14,9 @@ A range that all validators have skipped, and none has pruned, is given up too, 
 
 **Cost.** One request for each connection between validators, and the file `retention.json`. A validator that has been offline since before the upgrade has an unknown retention.
 
-**Tests.** `TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent`, `TestMissingBlocksCountUntilEverySourceHasLostThem` and `TestOfflineValidatorThatPrunesDoesNotKeepANodeBackfilling`.
-`TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks` had stopped a pruning validator, and now stops an unpruned one.
+**Tests.** ~~`TestValidatorThatLostTheLastCopyOfAColdFileBecomesCurrent`~~, ~~`TestMissingBlocksCountUntilEverySourceHasLostThem`~~ and ~~`TestOfflineValidatorThatPrunesDoesNotKeepANodeBackfilling`~~.
+~~`TestStageIsNotCurrentWhileAnOfflineValidatorMayHoldMissingBlocks`~~ had stopped a pruning validator, and now stops an unpruned one.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`.

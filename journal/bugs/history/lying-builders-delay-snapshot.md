@@ -7,4 +7,4 @@
 **Fix.** The search adds builders at once if too few send a valid reply, or if none is still building and there is no certificate.
 The first condition alone was not enough: a corrupt reply often decodes, with a false signature. With it, one run took 9 s and one failed as above.
 
-**Tests.** The two `TestBuildersAreAddedAtOnce` tests.
+**Tests.** `TestBuildersAreAddedAtOnceIfTooFewSendAValidReply` and `TestBuildersAreAddedAtOnceIfAllHaveSignedWithoutACertificate`.

@@ -14,6 +14,8 @@
 Accepting the claim of a validator with the same name would let a faulty successor on another machine hide the only holder, which the operator might then destroy.
 A claim that the old key signs is sound, but needs a new field in the reports, and signatures that are stored and chained, because the runbook removes the old key.
 
-**Tests.** `TestNodeThatHasMovedStillClaimsItsFormerKeys`. `TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey` is an expected failure.
+**Tests.** ~~`TestNodeThatHasMovedStillClaimsItsFormerKeys`~~. ~~`TestNodeThatChangedItsKeyAndAddressAtOnceClaimsItsFormerKey`~~ is an expected failure.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`.

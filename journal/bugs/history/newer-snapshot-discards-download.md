@@ -12,4 +12,4 @@ A kill that came too late is unlikely: three honest peers need 0.9 s for the 64 
 
 **Cost.** If the old snapshot is gone, the poll waits for the slowest peer, at most 2 s. A node still begins again if fewer than f+1 signers of the old snapshot answer a poll that certifies a newer one.
 
-**Test.** `TestInterruptedSnapshotIsResumedInEveryOrderOfTheReplies` failed without the fix. The search has since been rewritten to accept no other height while it resumes, and `TestRestartedNodeResumesAnOldSnapshotBesideANewerOne` replaced the test.
+**Test.** ~~`TestInterruptedSnapshotIsResumedInEveryOrderOfTheReplies`~~ failed without the fix. The search has since been rewritten to accept no other height while it resumes, and `TestRestartedNodeResumesAnOldSnapshotBesideANewerOne` replaced the test.

@@ -11,6 +11,8 @@
 
 **Cost.** That verdict is not saved, so it takes 40 s after each start and epoch. A stopped validator that has the only copy of a branch can be removed without `--force`; `pinchain status` shows the missing branch before that.
 
-**Test.** `TestBranchThatAQuorumLacksDelaysNoChangeWhileTheOtherValidatorsAreOffline`.
+**Test.** ~~`TestBranchThatAQuorumLacksDelaysNoChangeWhileTheOtherValidatorsAreOffline`~~.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestBranchThatNoValidatorHoldsIsMissingUntilItIsGivenUp`.

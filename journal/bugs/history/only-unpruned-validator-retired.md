@@ -11,4 +11,6 @@ The first form refused every change, so adding an unpruned node to pruning ones 
 
 **Cost.** Such a change waits for the backfill. A node of `171c36d` cannot decode the probe reply of an upgraded pruning node, so upgrade all nodes before a change.
 
-**Test.** `TestPruningValidatorsDoNotHoldTheHistoryThatAnotherOneFetches`. In the tester's script, `network sign` now refuses the change while the successor lacks 1,542 blocks.
+**Test.** ~~`TestPruningValidatorsDoNotHoldTheHistoryThatAnotherOneFetches`~~. In the tester's script, `network sign` now refuses the change while the successor lacks 1,542 blocks.
+
+**Current tests.** `TestSuccessorWaitsForTheHistoryOfTheOnlyUnprunedValidator`.

@@ -10,4 +10,6 @@
 
 **Cost.** One small request to each validator every 5 s, only from such nodes.
 
-**Test.** `TestPollDuringTheBackoffFindsBlocksThatAPeerHoldsAgain` covers the poll, but not its schedule.
+**Test.** ~~`TestPollDuringTheBackoffFindsBlocksThatAPeerHoldsAgain`~~ covers the poll, but not its schedule.
+
+**Current tests.** `TestNewPeerEndsTheBackoffOfOrphanedBranches` and `TestPinnedBodyIsMissingUntilItIsGivenUpAndIsStillFetched`. Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

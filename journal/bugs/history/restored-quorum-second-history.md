@@ -13,7 +13,7 @@ The validators now offer their ends at the former addresses of every epoch that 
 
 A [later fix](../consensus/offers-flood-unconnected-validators.md) lowered the rate for small sets, and raised the wait to 2 s.
 
-**What cannot be fixed.** A restored quorum of an old epoch that is cut off, or that runs at addresses which no epoch lists and knows only dead ones, receives no message from a node with the end. Until the end anchor is mined, the external chain tells it nothing either. So it sees what it would after a plain restart. If it refused to run, no network could restart with f validators down. The end anchor stops its answers later. `TestRestoredQuorumThatIsCutOffDoesNotVote` is an expected failure.
+**What cannot be fixed.** A restored quorum of an old epoch that is cut off, or that runs at addresses which no epoch lists and knows only dead ones, receives no message from a node with the end. Until the end anchor is mined, the external chain tells it nothing either. So it sees what it would after a plain restart. If it refused to run, no network could restart with f validators down. The end anchor stops its answers later. ~~`TestRestoredQuorumThatIsCutOffDoesNotVote`~~ is an expected failure.
 
 **Elsewhere.** A validator that was catching up on a new disk claimed that the epoch was open, which lets peers skip their recovery in the next one. Only a current node claims that now.
 
@@ -22,3 +22,5 @@ A [later fix](../consensus/offers-flood-unconnected-validators.md) lowered the r
 **Tests.** `TestRestoredQuorumLearnsTheEndBeforeItVotes`, `TestCurrentValidatorAcceptsAnOfferedEnd`, `TestRemovedQuorumIsOfferedTheEnd`, `TestFormerAddressesAreThoseOfAPossibleQuorum`, `TestUnansweredOfferDoesNotDelayTheNextOne`, `TestOfferOnASlowLinkProlongsTheWait`, `TestValidatorThatCatchesUpDoesNotClaimAnOpenEpoch`.
 
 **Later.** A restore from files does differ from a restart, so the [continuity record](../../decisions/continuity-record.md) makes such a quorum wait.
+
+**Current tests.** `TestNoRestoreIsProven` and `TestRestoredFounderThatIsCutOffGivesNoReceipt`.

@@ -14,4 +14,6 @@
 
 **Cost.** The only unpruned validator replays from the genesis after a loss of its derived data. It votes meanwhile, but answers no client. One more sync for each block, for which nothing waits. The request for a prune limit has two optional fields, which the previous release ignores.
 
-**Tests.** `TestUnprunedNodeReplaysThePayloadsThatItsPeersHavePruned`, `TestSkipNeedsPeersThatRetainAsMuchAsThisNode`, `TestOneClaimOfPruningMakesNoMissingBlockPruned`, `TestNewCertificateSurvivesACrashWithinItsSpan`.
+**Tests.** `TestUnprunedNodeReplaysThePayloadsThatItsPeersHavePruned`, `TestSkipNeedsPeersThatRetainAsMuchAsThisNode`, ~~`TestOneClaimOfPruningMakesNoMissingBlockPruned`~~, `TestNewCertificateSurvivesACrashWithinItsSpan`.
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`. Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).

@@ -8,4 +8,6 @@
 
 **Limit.** Under such an attack each validator still builds only about every second height, so f+1 matching signatures may take several heights. That was not measured. Replay continues meanwhile.
 
-**Test.** `TestHighestSnapshotIsBuiltFirstAndAnUnbuiltOneExpires`.
+**Test.** ~~`TestHighestSnapshotIsBuiltFirstAndAnUnbuiltOneExpires`~~.
+
+**Current tests.** `TestBuildsAlternateBetweenTheHighestAndTheEarliest`.

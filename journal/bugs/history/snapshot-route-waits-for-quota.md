@@ -15,4 +15,6 @@ which failed `TestValidatorsReturnAtOnceDespiteCorruptAndSlowPeers` once. Only a
 
 **Cost.** Such a node may catch up by replay.
 
-**Tests.** `TestSnapshotRouteReplaysIfTheValidatorsRefuse`, `TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt`.
+**Tests.** `TestSnapshotRouteReplaysIfTheValidatorsRefuse`, ~~`TestSnapshotFailsOnlyAfterEveryValidatorWasAskedToBuildIt`~~.
+
+**Current tests.** `TestBuilderThatRefusesIsReplacedAtOnce` and `TestSearchFailsIfTooFewValidatorsHoldTheSnapshot`.

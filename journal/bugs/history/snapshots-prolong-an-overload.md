@@ -25,6 +25,6 @@ A node whose lag arose while it was running requests a snapshot only once that l
 **Cost.** By calculation, a state of 350 MB takes a busy validator 56 s to hash, and a busy leader 224 s. A requester that needs that leader's signature fails some attempts, until its doubling timeout suffices.
 A slow node stays behind until the load falls, and takes one snapshot after each restart or change of epoch. The fix has not run on 150 machines.
 
-**Tests.** `TestBuildsAndChunksUseOnlyTheBudgetOfTheLoad`, `TestLeaderDelaysNoSnapshotWhileFValidatorsNeverSign`, and the three tests named `TestSlowNodeRequests...`.
+**Tests.** `TestBuildsAndChunksUseOnlyTheBudgetOfTheLoad`, `TestLeaderDelaysNoSnapshotWhileFValidatorsNeverSign`, `TestSlowNodeRequestsASnapshotOnlyOnceItIsFasterThanTheChain`, `TestSlowNodeRequestsOneSnapshotAfterAnAbsence` and `TestSlowNodeRequestsASnapshotThatItNeeds`.
 
 **An intermittent crash of its test.** Under `-race`, 4 of 12 runs of the package crashed inside the race detector. Several goroutines of one `synctest` bubble selected on timers with a delay of 0, which the runtime then fires on their own threads. The pacer now starts no timer if it need not wait.

@@ -12,6 +12,8 @@ Comparing the counts of the new validators with those of the current ones was re
 
 **Cost.** If the only holder is offline for over a minute, the count does not show those bodies. They are on the best external chain, so an unpruned peer supplies them.
 
-**Test.** `TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody`. It failed when failures were not counted, and when none were required.
+**Test.** ~~`TestPinnedBackfillIsBlockedOnlyWhileNoSourceHasTheBody`~~. It failed when failures were not counted, and when none were required.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestPinnedBodyIsMissingUntilItIsGivenUpAndIsStillFetched` and `TestNodeWithPrunedExternalPeersIsReadyForAChangeOnceItsOldBodiesAreGivenUp`.

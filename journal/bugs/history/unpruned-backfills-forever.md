@@ -12,6 +12,8 @@
 
 **Cost.** One record in the payload log, which older releases ignore. If all validators stop pruning in the restart that upgrades them, none has that record.
 
-**Tests.** `TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned`.
+**Tests.** ~~`TestValidatorsThatStopPruningTogetherReportTheHistoryAsPruned`~~.
 
 **Superseded.** Nodes no longer infer a loss: [an operator gives history up](../../decisions/history-inventory.md).
+
+**Current tests.** `TestOperatorGivesUpTheHistoryOfADestroyedValidator`.

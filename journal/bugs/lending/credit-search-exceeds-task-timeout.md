@@ -21,5 +21,7 @@ The probe after a failed task now also reads the pin, so a node that answers onl
 **Cost.** Other tasks wait for the item: about 50 s for such a claim with blocks of 2 s. `/healthz` has the status of the last round meanwhile, which on a devnet exceeds the 30 s of `stale pin`.
 A node that delays each transaction by just under 30 s holds its round for 12 minutes with such a claim. One that answers the probe and stalls other requests still costs 30 s for each task.
 
-**Tests.** `TestSurplusIsClaimedAlthoughItsSearchExceedsTheTaskTimeout`, `TestPayoutIsPaidAlthoughItsSearchExceedsTheTaskTimeout`,
-`TestNodeThatAnswersOnlyDialsCostsOneTimeoutAfterItsLastReceipt` and `TestReceiptsDoNotExtendATaskForItsBacklog`.
+**Tests.** ~~`TestSurplusIsClaimedAlthoughItsSearchExceedsTheTaskTimeout`~~, ~~`TestPayoutIsPaidAlthoughItsSearchExceedsTheTaskTimeout`~~,
+~~`TestNodeThatAnswersOnlyDialsCostsOneTimeoutAfterItsLastReceipt`~~ and ~~`TestReceiptsDoNotExtendATaskForItsBacklog`~~.
+
+**Current tests.** `TestSlowReceiptsCompleteOneClaimInEachRound` and `TestNodeThatAnswersOnlyDialsCostsOneTimeout`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -10,6 +10,8 @@
 
 **Cost.** One more transaction for each such claim.
 
-**Test.** `TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin`.
+**Test.** ~~`TestOrphanedCreditIsFoundIfTheCustodianSeesTheReorgBeforeThePin`~~.
 
 **The checker.** `custody.toml` then failed `query_answers`, because the model expected no query from a recorded call of `getConfirmations`. It now expects exactly one, as `TestQueriesOfRecordedViewsAreCounted` checks.
+
+**Current tests.** `TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

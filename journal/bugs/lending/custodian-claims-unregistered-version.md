@@ -11,4 +11,6 @@ We rejected holding back every queued output: a liar could then invent a payout 
 
 **Cost.** One local transaction for each deposit of that form, and about five for a surplus. Below contract version 3, each attempt repeats the first two.
 
-**Test.** `TestCustodianRegistersAnOrphanedCreditBeforeItClaimsAnotherVersion`, `TestDepositWithTheFormOfAPaymentIsClaimed`.
+**Test.** ~~`TestCustodianRegistersAnOrphanedCreditBeforeItClaimsAnotherVersion`~~, ~~`TestDepositWithTheFormOfAPaymentIsClaimed`~~.
+
+**Current tests.** `TestSurplusOfAnUnregisteredAccountIsClaimed`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

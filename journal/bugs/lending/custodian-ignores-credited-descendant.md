@@ -12,4 +12,6 @@ Rejected: a claim that only moves the credit. Nobody has a reason to send it, an
 
 **Cost.** One further search for each replaced version with a creditable payout, once for each deep reorg.
 
-**Test.** `TestVersionWhoseDescendantHasTheCreditIsSentAgain`.
+**Test.** ~~`TestVersionWhoseDescendantHasTheCreditIsSentAgain`~~.
+
+**Current tests.** `TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -10,4 +10,6 @@
 
 **Cost.** One read for each such payment above a fork point.
 
-**Test.** `TestReturnedSuccessorThatAnOlderStateFileLacksIsClaimed`.
+**Test.** ~~`TestReturnedSuccessorThatAnOlderStateFileLacksIsClaimed`~~.
+
+**Current tests.** `TestMigratedDepositCountsExactlyOnceThroughAnyReorg`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -11,4 +11,6 @@ We rejected a scan from each fork point: the events are unverified and are read 
 
 **Cost.** Up to three reads for each creditable output above a fork point.
 
-**Test.** `TestReturnedVersionIsClaimedAlthoughTheScanMissedTheReorgs`.
+**Test.** ~~`TestReturnedVersionIsClaimedAlthoughTheScanMissedTheReorgs`~~.
+
+**Current tests.** `TestReorgIsAuditedUntilTheDepositIsRestored`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -15,4 +15,6 @@ A verified reader took a node's empty revert as proof that an old contract lacks
 
 **Cost.** Up to two more local transactions for each claimed version, once for each deep reorg. `setKeyRetired` and `setMaxPriceChange` moved to `LendModule` for code size.
 
-**Tests.** `TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne`, `TestSuccessorReplacesOnlyOtherVersions`, `TestReplacedVersionIsReconciledAsUnclaimed`, `TestOnlyAReceiptProvesThatAViewIsMissing`.
+**Tests.** ~~`TestVersionWithTheCreditIsSentAgainInsteadOfAReplacedOne`~~, ~~`TestSuccessorReplacesOnlyOtherVersions`~~, ~~`TestReplacedVersionIsReconciledAsUnclaimed`~~, ~~`TestOnlyAReceiptProvesThatAViewIsMissing`~~.
+
+**Current tests.** `TestReleaseIsSignedOnceWhenSuperfinalAndSentAgainInEachBlock`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

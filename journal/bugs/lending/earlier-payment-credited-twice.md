@@ -31,7 +31,9 @@ The contract has no shorter way: the precompile does not show the inputs of a tr
 The second fix adds a DELEGATECALL and a storage read to each claim, and one transaction for each 64 payouts to `lend upgrade`. A search without a match takes 32 transactions, or 63 if the payee's share is too small for the highest fee.
 Programs of 171c36d cannot continue a search, so their claim of such an output fails until a current program has claimed it. `addAccounts` moved to `LendModule` for code size.
 
-**Tests.** `TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce`, `TestRegistrationLinksACreditOfVersion2`, `TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce` and `internal/lend/search_test.go`.
-`TestUnregisteredVersionAboveTheDefaultMaxFeeIsCreditedOnce` is expected to fail.
+**Tests.** ~~`TestVersionsThatWereSignedBeforeTheUpgradeAreCreditedOnce`~~, ~~`TestRegistrationLinksACreditOfVersion2`~~, ~~`TestUnknownVersionThatIsClaimedBeforeTheCustodianSeesItIsCreditedOnce`~~ and `internal/lend/search_test.go`.
+~~`TestUnregisteredVersionAboveTheDefaultMaxFeeIsCreditedOnce`~~ is expected to fail.
 
 The remaining cases are closed: [the upgrade now waits for earlier payments to settle](upgrade-before-settlement.md).
+
+**Current tests.** `TestUpgradeOfVersion3KeepsLoansAndPayoutsAndMigratesToAQuorum` and `TestEarlierPaymentIsNoTheftAndItsPayoutDelaysNoNewOne`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

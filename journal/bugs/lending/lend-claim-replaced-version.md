@@ -10,4 +10,6 @@
 
 **Cost.** One more transaction for such a deposit.
 
-**Test.** `TestReplacedVersionIsNotReportedAsCredited`.
+**Test.** ~~`TestReplacedVersionIsNotReportedAsCredited`~~.
+
+**Current tests.** `TestClaimNeedsSixConfirmationsAndCreditsOnce`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

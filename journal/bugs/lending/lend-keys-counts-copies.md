@@ -10,4 +10,6 @@
 
 **Cost.** One more read for each payout of an account that has an orphaned one.
 
-**Tests.** `TestPaymentOfOneCopySettlesASeizure` and `TestMigrationOfAReplacedVersionIsNoUnpaidPayout`.
+**Tests.** ~~`TestPaymentOfOneCopySettlesASeizure`~~ and ~~`TestMigrationOfAReplacedVersionIsNoUnpaidPayout`~~.
+
+**Current tests.** `TestSignedPaymentHasTheFeeRateOfItsCreation`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

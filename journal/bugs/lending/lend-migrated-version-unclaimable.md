@@ -10,4 +10,6 @@
 
 **Cost.** One storage write in the migration of such an output, and one read in each claim. The contract has 24,540 bytes.
 
-**Test.** `TestClaimOfAMigratedVersionRestoresItsUnminedSuccessor`.
+**Test.** ~~`TestClaimOfAMigratedVersionRestoresItsUnminedSuccessor`~~.
+
+**Current tests.** `TestMigratedDepositCountsExactlyOnceThroughAnyReorg`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

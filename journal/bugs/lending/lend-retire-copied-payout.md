@@ -11,4 +11,6 @@
 
 **Cost.** Each check of such a payout reads the list of payouts again.
 
-**Test.** `TestPaymentOfOneCopySettlesASeizure`.
+**Test.** ~~`TestPaymentOfOneCopySettlesASeizure`~~.
+
+**Current tests.** `TestRetiredKeyIsNotCreditedAndKeepsItsCollateral`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

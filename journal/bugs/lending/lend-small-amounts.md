@@ -15,5 +15,7 @@ covers, down to 1 satoshi for each virtual byte. From rules version 3, a call of
 
 **Cost.** A change of execution rules. A payment with a low fee can wait long on a busy external chain.
 
-**Tests.** `TestOutputBelowTheMinimumIsReleasedIfItCanBePaid`, `TestPrecompileKeepsNoNativeTokensFromRulesVersion3`, and `TestFeeAndDustRules`, whose case without an output moved from 895 to 720 satoshis.
+**Tests.** `TestOutputBelowTheMinimumIsReleasedIfItCanBePaid`, `TestPrecompileKeepsNoNativeTokensFromRulesVersion3`, and ~~`TestFeeAndDustRules`~~, whose case without an output moved from 895 to 720 satoshis.
 The tester's script takes the reverted precompile call for a failure of its harness. It passed as a copy that permits the revert, and also requires a precompile balance of 0.
+
+**Current tests.** `TestPaymentNeverHasAnOutputBelowTheDustLimit` and `TestEveryPaymentPassesTheRelayPolicy`.

@@ -13,5 +13,7 @@ The first design compared the key version as well as the txid. It was dropped be
 
 **Cost.** That of the surplus's fix. A payout whose output is mined again starts at the first fee.
 
-**Test.** In `internal/lend/custodian`, `TestFalseTermsOfALyingNodeDoNotReachThePayment` and `TestPaymentsOfAnOrphanedDepositDoNotRaiseItsFee` fail without the fix.
+**Test.** In `internal/lend/custodian`, `TestFalseTermsOfALyingNodeDoNotReachThePayment` and ~~`TestPaymentsOfAnOrphanedDepositDoNotRaiseItsFee`~~ fail without the fix.
 The former replaces a test that expected the invalid payment beside the valid one, and two cases that expected no payment through a liar alone. It requires exactly one payment, which is valid.
+
+**Current tests.** `TestLyingNodeCannotSuppressAPayment` and `TestFalseReportThatAnOrphanedDepositIsPayableCausesNoChild`.

@@ -10,4 +10,6 @@
 
 **Cost.** One `eth_call` for each attempt to claim an output whose transaction has the form of a payment.
 
-**Test.** `TestPausedContractCostsNoRegistrations`.
+**Test.** ~~`TestPausedContractCostsNoRegistrations`~~.
+
+**Current tests.** `TestBacklogIsClaimedInBatchesThatAPauseDoesNotWaste`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

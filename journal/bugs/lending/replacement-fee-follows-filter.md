@@ -10,7 +10,9 @@
 
 **Elsewhere.** The lists of possible versions assume a constant filter, as before. They only supplement the versions that the state and the contract record.
 
-**Tests.** `TestReplacementDoublesTheLastFeeAfterTheFeeFilterFalls`, `TestReplacementPaysOnlyTheRisenFeeFilter`.
+**Tests.** ~~`TestReplacementDoublesTheLastFeeAfterTheFeeFilterFalls`~~, ~~`TestReplacementPaysOnlyTheRisenFeeFilter`~~.
 
 **Payments that cannot be replaced.** The custodian now also sends each unmined payment again in every block, which is all that a migration can get. The tester's mock announces only a new txid, so its script still shows a stuck migration.
 With one change, that the mock announces a duplicate as Bitcoin Core's `forcerelay` does, the migration was mined after 2 blocks. Nothing ran against Bitcoin Core.
+
+**Current tests.** `TestChildPaysARisenFeeFilterAtOnceAndDoublesThatAfterItFalls`. A [child transaction](../../decisions/signers-and-children.md) now raises the fee.

@@ -14,4 +14,6 @@ Events and reverts have no nested lists. The same tester took the Go client to 5
 
 **Cost.** One more pass over each output. Version 1 of the contract is served up to 2 million accounts.
 
-**Tests.** `TestCallOutputIsRefusedIfItDecodesToMoreThanItsSize`, `TestRecordedOutputWithOverlappingValuesIsRefused`, `TestPageThatExceedsTheRequestedLengthIsRefused`, `TestInventedAccountsAndPayoutsDoNotAccumulate` and `FuzzCallOutput`.
+**Tests.** `TestCallOutputIsRefusedIfItDecodesToMoreThanItsSize`, `TestRecordedOutputWithOverlappingValuesIsRefused`, `TestPageThatExceedsTheRequestedLengthIsRefused`, ~~`TestInventedAccountsAndPayoutsDoNotAccumulate`~~ and `FuzzCallOutput`.
+
+**Current tests.** `TestInventedAccountsDoNotAccumulate`.

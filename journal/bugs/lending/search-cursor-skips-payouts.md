@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `TestSearchBeforeAReorgSkipsNoPayoutAfterIt`.
+**Test.** ~~`TestSearchBeforeAReorgSkipsNoPayoutAfterIt`~~.
+
+**Current tests.** `TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -12,4 +12,6 @@
 
 **Cost.** The longest search takes 32 rounds. A claimable output with the value of an earlier surplus still costs the custodian that many transactions, once.
 
-**Tests.** `TestSmallVersionIsClaimedAfterItsSearch` and `TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit`.
+**Tests.** ~~`TestSmallVersionIsClaimedAfterItsSearch`~~ and ~~`TestOutputsThatResembleAnEarlierSurplusDelayNoOtherDeposit`~~.
+
+**Current tests.** `TestFloodOfRegistrationsDelaysNoRecentDepositAndIsAProblem`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

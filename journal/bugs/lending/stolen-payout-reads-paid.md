@@ -28,4 +28,6 @@ The contract still reports `PAID`, so another contract must not take that for a 
 
 **Cost.** `payouts` and `keys` read external blocks from the oldest listed deposit whose spend has left the spent window. Without a peer such a payout reads `spent`. The custodian sends one or two transactions for a spend that has no superfinal payout.
 
-**Tests.** `TestStolenDepositsFailTheWaitAndTheHealthCheck` on real processes, `TestNoCommandReportsAStolenPayoutAsPaid`, `TestSpendThatPaysNoPayoutIsReportedAsATheft`.
+**Tests.** `TestStolenDepositsFailTheWaitAndTheHealthCheck` on real processes, ~~`TestNoCommandReportsAStolenPayoutAsPaid`~~, `TestSpendThatPaysNoPayoutIsReportedAsATheft`.
+
+**Current tests.** `TestStolenPayoutIsRecordedEvenIfTheThiefPaysThePayee` and `TestPayoutsThatDescendFromAStolenDepositAreRecordedAsStolen`.

@@ -13,4 +13,6 @@ Rejected: holding the fee until the migration is mined. A migration's fee is fix
 
 **Cost.** A custodian without the old key pays a successor only once its migration is mined.
 
-**Test.** `TestPaymentWaitsUntilTheMigrationOfItsInputIsSent`.
+**Test.** ~~`TestPaymentWaitsUntilTheMigrationOfItsInputIsSent`~~.
+
+**Current tests.** `TestSuccessorIsPaidOnlyAfterItsMigrationIsMined`.

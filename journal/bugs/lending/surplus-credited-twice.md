@@ -29,5 +29,7 @@ Versions that were signed before the upgrade to contract version 3 are [register
 **Cost.** One more local transaction for each 64 creditable payments, at each fee, and two storage reads in a claim. The operator's setters moved to `LendModule` for code size, which adds a DELEGATECALL to each.
 The benchmark's checker now counts the queries of the further recorded views. Two local transactions in a round for each 64 payments with a surplus or a P2WSH payee. After a deep reorg, a few more for each, and about a dozen for an unregistered payee. The fee of a repeated payment no longer rises; a release of its surplus pays for both.
 
-**Tests.** `TestCreditedSurplusKeepsItsTxidAfterAReorg`, `TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg`, `TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment`,
-`TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState`, `TestCreditFollowsThePinnedVersionOfAPayment` and `TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration`.
+**Tests.** ~~`TestCreditedSurplusKeepsItsTxidAfterAReorg`~~, ~~`TestCreditedPaymentToADepositAddressKeepsItsTxidAfterAReorg`~~, ~~`TestSurplusIsCreditedOnceIfANewBranchHasAReplacedPayment`~~,
+~~`TestPaymentsToAnUnregisteredAddressAreCreditedOnceAfterALossOfState`~~, ~~`TestCreditFollowsThePinnedVersionOfAPayment`~~ and ~~`TestOtherVersionOfAPaymentReplacesTheSuccessorOfAMigration`~~.
+
+**Current tests.** `TestLiquidationPaysTheSurplusWhichIsThenClaimed` and `TestRestartsAndAReorgOfThePaymentNeitherRepeatNorLoseIt`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

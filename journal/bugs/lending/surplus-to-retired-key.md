@@ -13,4 +13,6 @@ A new event was rejected, because existing deployments and their open payouts la
 
 **Cost.** One local transaction for up to 64 payouts, again after a restart, and its latency. A custodian without gas no longer pays. The state file is unchanged.
 
-**Test.** `TestLyingNodeCannotSelectTheKeyOfASurplus` in `internal/lend/custodian` fails without the fix.
+**Test.** ~~`TestLyingNodeCannotSelectTheKeyOfASurplus`~~ in `internal/lend/custodian` fails without the fix.
+
+**Current tests.** `TestFalseTermsOfALyingNodeDoNotReachThePayment`.

@@ -17,4 +17,6 @@ If the replaced one was released, the third is released too, although a loan may
 
 **Gas of the search.** A second lead was that a step exceeds a low `limits.gas`. The least valid limit is 16,777,216, the cap of one transaction. At that limit the largest step that was measured used 8.9 million gas, among indexing, comparing 224 payouts and trying fees.
 
-**Tests.** `TestThirdVersionReplacesOneOfTwoCreditsOfVersion2`. `TestThirdVersionCopiesThePayoutOfTheLaterCreditOfVersion2` is expected to fail.
+**Tests.** ~~`TestThirdVersionReplacesOneOfTwoCreditsOfVersion2`~~. ~~`TestThirdVersionCopiesThePayoutOfTheLaterCreditOfVersion2`~~ is expected to fail.
+
+**Current tests.** `TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

@@ -19,4 +19,6 @@ The contract does not enforce the check. `--ignore-payout` names a payout that c
 
 **Cost.** Up to a day without liquidations before an upgrade from version 1 or 2. Until then the commands and the custodian report the outdated contract, which nothing did before.
 
-**Tests.** `TestUpgradeWaitsUntilNoReorgCanExchangeAnUnregisteredPayment` and `TestUpgradeWaitsForThePayoutOfTheLaterCreditOfVersion2` replace the two expected failures.
+**Tests.** `TestUpgradeWaitsUntilNoReorgCanExchangeAnUnregisteredPayment` and ~~`TestUpgradeWaitsForThePayoutOfTheLaterCreditOfVersion2`~~ replace the two expected failures.
+
+**Current tests.** `TestUpgradeOfVersion2KeepsLoansMigrationsAndSettings`. A payout now has [one txid](../../decisions/lend-version-4.md), so the versions of a payment and their tests are gone.

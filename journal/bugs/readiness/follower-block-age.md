@@ -13,6 +13,8 @@ The (f+1)-th lowest height of the current ones is at least that of an honest one
 
 **Cost.** Beyond the tolerated skew, clocks that differ by over 30 s can now stop empty blocks too. A follower with a fast clock must reach f+1 validators, and opens a connection to each every 40 s.
 
-**Tests.** `TestFollowerIsCurrentAtAnyTimestampThatVotersAccept`, `TestFollowerWithAFastClockAnswersForAMinuteAfterEachConfirmation` and `TestCurrentHeightNeedsAnHonestCurrentValidator`.
+**Tests.** ~~`TestFollowerIsCurrentAtAnyTimestampThatVotersAccept`~~, ~~`TestFollowerWithAFastClockAnswersForAMinuteAfterEachConfirmation`~~ and ~~`TestCurrentHeightNeedsAnHonestCurrentValidator`~~.
 
 **Later.** The bound on a block's age and these tests are gone. [Reads now wait for the voted heights of a quorum](../../decisions/read-confirmation.md), also on a follower.
+
+**Current tests.** `TestFollowerAcceptsOnlyAFreshProofOfAQuorum` and `TestReadAtAFollowerOfOneLyingUpstreamCoversAVerifiedReceipt`.

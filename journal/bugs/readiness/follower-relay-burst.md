@@ -11,7 +11,9 @@ after each 256 KiB of messages it waits for the response to an empty request, an
 
 **Cost.** One round trip for each 256 KiB or 128 messages.
 
-**Tests.** `TestFollowerForwardsNoFasterThanItsUpstreamReads` and `TestRequestOfAFollowerOvertakesItsQueuedMessages`.
+**Tests.** ~~`TestFollowerForwardsNoFasterThanItsUpstreamReads`~~ and `TestRequestOfAFollowerOvertakesItsQueuedMessages`.
 
 **Regression.** An independent model tester (transaction pool) found that the paced queue kept its order of arrival, so 30 MB of unpaid transactions delayed a high tip by 10 s.
-A follower now sends in the order of the pool (`TestFollowerRelaysAHighTipBeforeItsQueuedBurst`).
+A follower now sends in the order of the pool (~~`TestFollowerRelaysAHighTipBeforeItsQueuedBurst`~~).
+
+**Current tests.** `TestFollowerSendsNoFasterThanItsUpstreamReadsAndAHighTipFirst`.

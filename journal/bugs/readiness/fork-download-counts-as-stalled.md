@@ -15,6 +15,8 @@
 
 **Cost.** The node refuses reads for the whole download of the branch.
 
-**Test.** `TestStartingNodeWaitsWhileTheBlocksOfAHeavierBranchArrive`, which failed without the fix.
+**Test.** ~~`TestStartingNodeWaitsWhileTheBlocksOfAHeavierBranchArrive`~~, which failed without the fix.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestNoTimeoutPermitsAnAnswer`.

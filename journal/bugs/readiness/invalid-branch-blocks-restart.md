@@ -10,6 +10,8 @@ Found by an independent model tester (external view).
 
 **Cost.** None.
 
-**Test.** `TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch`, which was an expected failure, and `TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen`.
+**Test.** ~~`TestRestartWithoutAPeerIgnoresTheHeadersOfAnotherBranch`~~, which was an expected failure, and `TestPeerChainsHaveOnlyValidBlocksAnnouncedSinceOpen`.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestRecordPermitsARestartOnlyOnTheSameDiskAndIsNotRenewedByAnswers`.

@@ -17,11 +17,13 @@ At its start the node also waits up to 8 s for all peers. The earlier 5 s covere
 | Recognize missed blocks by their timestamps | Miners choose them, with hours of tolerance. |
 
 **Open.** After those timeouts, a node whose peers all lag or deliver nothing answers from the blocks that it has. With the current peer unreachable for 12 s, the tester's script gets wrong answers from the timeout until the connection, and none after it.
-The node cannot distinguish this from a restart during an outage of the external chain, in which it must answer. `TestStartingNodeDoesNotAnswerWithoutTheBlocksThatItMissed` is an expected failure.
+The node cannot distinguish this from a restart during an outage of the external chain, in which it must answer. ~~`TestStartingNodeDoesNotAnswerWithoutTheBlocksThatItMissed`~~ is an expected failure.
 
 **Cost.** One unreachable or syncing peer delays the first answer to 8 s after the start. A heavier branch without bodies delays it by 20 s.
 A running node refuses reads while it downloads the deep blocks that only a peer's first announcement reveals.
 
-**Test.** `TestStartingNodeWaitsForAPeerThatFollowsALaggingOne`, `TestLaterBlocksInterruptANodeOnlyIfItsPeerWasSyncing` and `TestBranchWithoutBodiesDelaysAStartOnlyOnce`.
+**Test.** ~~`TestStartingNodeWaitsForAPeerThatFollowsALaggingOne`~~, ~~`TestLaterBlocksInterruptANodeOnlyIfItsPeerWasSyncing`~~ and ~~`TestBranchWithoutBodiesDelaysAStartOnlyOnce`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestStartingNodeWaitsForAPeerThatCatchesUpAtAnyRate` and `TestOneCurrentPeerSufficesBesideFaultyOnes`.

@@ -10,6 +10,8 @@
 
 **Cost.** Such a node refuses reads for the whole download.
 
-**Tests.** `TestStartingNodeWaitsWhileBodiesArriveThatAreNotConnectedYet` and `TestPeerChainShowsTheDownloadBeforeARebuild`.
+**Tests.** ~~`TestStartingNodeWaitsWhileBodiesArriveThatAreNotConnectedYet`~~ and ~~`TestPeerChainShowsTheDownloadBeforeARebuild`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestNoTimeoutPermitsAnAnswer`.

@@ -11,6 +11,8 @@ The tester showed the first case with a peer that became reachable after 6 s. Th
 
 **Cost.** A start waits 20 s longer if the peer with the longest chain leaves. A node that started during a stalled download refuses reads while it completes that.
 
-**Test.** `TestInterruptedDownloadDoesNotEndTheWaitOfAStartingNode` and `TestNodeWaitsForTheMissedBlocksOfAPeerThatConnectsLate`.
+**Test.** ~~`TestInterruptedDownloadDoesNotEndTheWaitOfAStartingNode`~~ and ~~`TestNodeWaitsForTheMissedBlocksOfAPeerThatConnectsLate`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestNoTimeoutPermitsAnAnswer`.

@@ -13,10 +13,12 @@
 | End after two rounds that do not halve | A longer catch-up raises the backlog in any number of rounds. |
 | End only without a backlog | Bodies with a constant delay of 9 blocks would keep the node from ever answering. |
 
-**Open.** A peer that is not known to be syncing still ends the wait if it catches up no faster than the node downloads, or in several bursts. Its messages then equal those of a current peer on a fast chain, except for timestamps, which miners choose. `TestStartingNodeWaitsForAPeerThatCatchesUpAtTheDownloadRate` is an expected failure.
+**Open.** A peer that is not known to be syncing still ends the wait if it catches up no faster than the node downloads, or in several bursts. Its messages then equal those of a current peer on a fast chain, except for timestamps, which miners choose. ~~`TestStartingNodeWaitsForAPeerThatCatchesUpAtTheDownloadRate`~~ is an expected failure.
 
 **Cost.** With bodies that are always 9 or more blocks late, a start takes a few more rounds. A starting node does not answer while the chain steadily grows faster than it downloads.
 
-**Test.** `TestStartingNodeWaitsForAPeerThatIsCatchingUp`, which failed without the fix, and `TestStartingNodeAnswersWithAConstantOrOscillatingBacklog`.
+**Test.** ~~`TestStartingNodeWaitsForAPeerThatIsCatchingUp`~~, which failed without the fix, and ~~`TestStartingNodeAnswersWithAConstantOrOscillatingBacklog`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestStartingNodeWaitsForAPeerThatCatchesUpAtAnyRate`.

@@ -11,6 +11,8 @@ A test for pruned peers alone would miss a peer that withholds bodies. A timeout
 
 **Cost.** After such a stall, a node on the history of retired keys answers until the scan reaches their end anchor. A sole peer that delivers one block in each 20 s still prolongs the wait.
 
-**Test.** `TestStartingNodeWaitsForAnnouncedBlocksOnlyWhileTheyArrive`.
+**Test.** ~~`TestStartingNodeWaitsForAnnouncedBlocksOnlyWhileTheyArrive`~~.
 
 **Later.** [A rule without timeouts](../../decisions/ended-epochs.md) replaced this mechanism and its tests, and closed what it left open.
+
+**Current tests.** `TestOneCurrentPeerSufficesBesideFaultyOnes`.

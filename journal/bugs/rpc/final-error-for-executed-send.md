@@ -17,6 +17,8 @@ Every other drop, and a canceled request, gives code 4 or -32005 with the hash.
 
 **Cost.** Such a refusal takes up to about 0.4 s, and over 5 s on a node whose clock differs from the chain's by seconds. While one waits, a validator probes its peers four times a second.
 
-**Tests.** `internal/node/rpc/refusals_test.go`, and `TestWaitForConfirmationNeedsALaterProbeAndRequestsIt`.
+**Tests.** `internal/node/rpc/refusals_test.go`, and ~~`TestWaitForConfirmationNeedsALaterProbeAndRequestsIt`~~.
 
 **Later.** [Reads now wait for the voted heights of a quorum](../../decisions/read-confirmation.md). A refusal needs only that, and no timestamp.
+
+**Current tests.** `TestRefusalNeedsAConfirmationAtAnyClockOffset` and `TestRoundsStartOnDemandAndAreShared`.

@@ -18,7 +18,7 @@ The census led the older backups into the later epoch, where their permission wa
 
 **Fix.** An unused permission also covers later epochs, without its absent validators. It was limited to one epoch when it let a validator vote at once. Now the census applies there too.
 
-**Changed test.** `TestPermissionCoversOneEpochAndNoBackup` is now `TestPermissionCoversNoEarlierEpochAndNoBackup`.
+**Changed test.** ~~`TestPermissionCoversOneEpochAndNoBackup`~~ is now `TestPermissionCoversNoEarlierEpochAndNoBackup`.
 
 ## A returning node imposed a discarded change on a restored network
 

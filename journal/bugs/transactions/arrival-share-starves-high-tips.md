@@ -12,4 +12,6 @@ That makes it safe for long transactions, so the oldest of them competes for it 
 
 **Cost.** Until the first underestimated block is executed, the leader may propose two more. In the model, higher tips then wait for up to 700 ms. A long transaction in the share delays them by its own work.
 
-**Test.** `TestUnderestimatedCallsWithoutATipDoNotStarveAHighTip` and `TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne`.
+**Test.** ~~`TestUnderestimatedCallsWithoutATipDoNotStarveAHighTip`~~ and ~~`TestLaterTransactionsWithAnEqualTipDoNotStarveALargeOne`~~.
+
+**Current tests.** `TestCostlyTransactionsNeitherStarveNorAreStarved`, and the case "3 tipless costly transactions beside high tips" of `TestPathCases`. The pool [was rebuilt](../../decisions/transaction-pool.md).

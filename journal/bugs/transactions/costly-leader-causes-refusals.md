@@ -31,7 +31,9 @@ Charging slow blocks only to transactions that were already late shortened the t
 **Cost.** Each further costly leader in a row gets the first one's allowance of blocks without waiting for 1 s. A node that is stuck behind empty payloads accepts transactions until its lease ends.
 A machine without spare CPU time can still refuse transactions for the delay of their validation, as 4 validators on 2 cores did at 500 tx/s.
 
-**Tests.** `TestBacklogBehindACostlyLeaderCausesNoRefusals`, `TestEmptyPayloadsBehindACostlyOneCauseNoRefusal`, `TestSlowExecutionOfCostlyPayloadsCountsAgainstTheLeader` and
-`TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted`. A failed scenario test now prints `error_counts` and the seconds with failed transactions.
+**Tests.** ~~`TestBacklogBehindACostlyLeaderCausesNoRefusals`~~, ~~`TestEmptyPayloadsBehindACostlyOneCauseNoRefusal`~~, ~~`TestSlowExecutionOfCostlyPayloadsCountsAgainstTheLeader`~~ and
+~~`TestCostlyBlocksOfAnEarlierTermDelayNoVoteOnceExecuted`~~. A failed scenario test now prints `error_counts` and the seconds with failed transactions.
 
 The rebuilt pool lost these fixes and their tests. [The second fix](draining-backlog-causes-refusals.md) describes what holds now.
+
+**Current tests.** `TestSlowLeaderCausesNoRefusalOnAnIdleMachine`, and the cases "costly leader" and "backlog behind a costly leader" of `TestPathCases`. The pool [was rebuilt](../../decisions/transaction-pool.md).

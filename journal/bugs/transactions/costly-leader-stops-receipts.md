@@ -22,4 +22,6 @@ The block time is the lower of the node's own and that of f+1 validators, so nei
 
 **Cost.** Execution can now delay a vote, though not for an empty payload. The first four or five costly blocks still pass, so the wait grows with their time: [about 8 s](../consensus/lying-leaders-miss-bounds.md) on a saturated machine with 16 validators.
 
-**Tests.** `TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog`, `TestHonestLeaderKeepsASlowNetworkBusyWithoutLosingVotes`, `TestBacklogNeedsBothLocalAndNetworkEvidence` and `TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout`.
+**Tests.** ~~`TestVotersBoundTheExecutionTimeOfAFaultyLeadersBacklog`~~, ~~`TestHonestLeaderKeepsASlowNetworkBusyWithoutLosingVotes`~~, ~~`TestBacklogNeedsBothLocalAndNetworkEvidence`~~ and ~~`TestBacklogDelaysTheVoteAndIsTheCauseOfItsTimeout`~~.
+
+**Current tests.** The cases "costly leader" and "costly leader on slow cores" of `TestPathCases`. The [window](../../decisions/window-and-lists.md) replaced this mechanism, and networks below rules version 4 have neither.

@@ -12,7 +12,7 @@ An honest leader gives its arrival share first to relayed entries, because their
 
 **Open.** An overload that every leader limits to under two thirds of the voters' capacity still ends up to three honest terms. A voter sees the same blocks and the same queue if the leader only pretends to be slow,
 so excusing the first would let any leader throttle the network for its whole term. Only the successors tell them apart. For the same reason, the fourth lying leader can still delay all transactions in their order.
-`TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges` shows the former, and `TestFourthLyingLeaderCannotDelayAllTransactions` the latter.
+~~`TestOverloadThatEveryLeaderLimitsCausesNoSeriesOfLeaderChanges`~~ shows the former, and ~~`TestFourthLyingLeaderCannotDelayAllTransactions`~~ the latter.
 
 No rule fixes both. Up to f lying leaders in a row can send exactly what slow honest ones send. So a rule that keeps the slow honest leader after k ended terms also keeps the lying one after k, unless k is at least f.
 The first issue needs k = 0, and the second k = f.
@@ -26,4 +26,6 @@ Two prototypes ran in those tests. Each fixes one issue and worsens the other, s
 
 **Cost.** A lying entry node can move its own transactions to the front of the arrival share.
 
-**Test.** `TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity`, `TestOlderEntriesOfAColludingEntryNodeDoNotExcuseCensorship`, `TestExhaustedRelayQuotaHidesNoCensorship` and `TestSlowLeaderServesTheRareTransactionsOfIdleEntryNodesInTime`.
+**Test.** ~~`TestSixCensoringLeadersMissTheDeadlineAtHalfOfTheCapacity`~~, ~~`TestOlderEntriesOfAColludingEntryNodeDoNotExcuseCensorship`~~, ~~`TestExhaustedRelayQuotaHidesNoCensorship`~~ and ~~`TestSlowLeaderServesTheRareTransactionsOfIdleEntryNodesInTime`~~.
+
+**Current tests.** `TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader`, `TestBacklogIsRelayedInBatchesThatServeEveryEntryNode` and `TestOverloadKeepsTheLeaderAndServesHigherTips`, and the case "six leaders censor one sender at half of the capacity" of `TestPathCases`. The pool [was rebuilt](../../decisions/transaction-pool.md).

@@ -9,4 +9,6 @@ The pool estimates gas like work. A block counts as full for a waiting transacti
 
 **Cost.** A full block after an outage raises the base fee by up to 15%, where it fell. A leader that proposes less often than every 200 ms raises it with less work.
 
-**Test.** `TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit`, `TestBlocksAtALowGasLimitCountAsFull` and `TestBlocksWithoutRoomForAnotherTransactionCauseNoComplaint`.
+**Test.** `TestBaseFeeFollowsTheShareOfABlockAtAnyIntervalAndGasLimit`, ~~`TestBlocksAtALowGasLimitCountAsFull`~~ and ~~`TestBlocksWithoutRoomForAnotherTransactionCauseNoComplaint`~~.
+
+**Current tests.** `TestLowGasLimitYieldsFullBlocks` and `TestBlockWithoutRoomForALargeTransactionIsFullForIt`. The pool [was rebuilt](../../decisions/transaction-pool.md).

@@ -12,4 +12,6 @@ A share that leaves no room for the best-ranked entry has used a whole block, ho
 
 **Cost.** At low limits, up to a fifth of the blocks hold only one old transaction.
 
-**Test.** `TestTransactionThatNeedsAWholeBlockDoesNotStarve`, which also covers the byte limit, and `TestArrivalShareTakesAFifthOfTheBlocksThatHoldOneTransaction` failed without the fix.
+**Test.** ~~`TestTransactionThatNeedsAWholeBlockDoesNotStarve`~~, which also covers the byte limit, and ~~`TestArrivalShareTakesAFifthOfTheBlocksThatHoldOneTransaction`~~ failed without the fix.
+
+**Current tests.** `TestCostlyTransactionsNeitherStarveNorAreStarved` and `TestLowGasLimitYieldsFullBlocks`. The pool [was rebuilt](../../decisions/transaction-pool.md).

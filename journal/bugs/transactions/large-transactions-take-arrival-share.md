@@ -21,4 +21,6 @@ Dozens of hostile wallets were older than those users, and each had such a trans
 
 **Cost.** While both classes fill the share, the oldest large transaction waits up to twice as long.
 
-**Test.** `TestOlderLargeTransactionsLeaveSmallOnesAPartOfTheArrivalShare` had a latency of 7.3 s without the fix.
+**Test.** ~~`TestOlderLargeTransactionsLeaveSmallOnesAPartOfTheArrivalShare`~~ had a latency of 7.3 s without the fix.
+
+**Current tests.** `TestTurnsAreEqualInExecutedWork`, and the case "costly wallets at the users' tip" of `TestPathCases`. The pool [was rebuilt](../../decisions/transaction-pool.md).

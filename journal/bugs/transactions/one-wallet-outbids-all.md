@@ -19,4 +19,6 @@ The test's wallet has the higher tip and 284 calls of 224 ms, so that order owes
 One who arrives after t seconds then waits for t/2 in order of arrival, or is refused. The test requires under 500 ms until t = 5 s, and no refusal.
 With the sender's share removed from selection and deadline, users waited for 1.32 s within the first 2 s.
 
-**Test.** `TestOneWalletWithAHigherTipHardlyDelaysOtherUsers` and `TestOneWalletWithAHigherTipKeepsHalfOfAnOverloadedNetwork` failed without the fix. The latter also requires that censoring the wallet ends the term.
+**Test.** ~~`TestOneWalletWithAHigherTipHardlyDelaysOtherUsers`~~ and ~~`TestOneWalletWithAHigherTipKeepsHalfOfAnOverloadedNetwork`~~ failed without the fix. The latter also requires that censoring the wallet ends the term.
+
+**Current tests.** `TestHalfOfTheWorkGoesByTipAndHalfToSendersInTurn`, and the case "one costly wallet at ten times the tip" of `TestPathCases`. The pool [was rebuilt](../../decisions/transaction-pool.md).

@@ -10,4 +10,6 @@ with 1,361 and 793 refusals after all validators were killed. There, blocks took
 
 **Cost.** In an outage during a real overload, each node admits up to 1 s of the network's capacity.
 
-**Test.** `TestOutageAfterAShortCongestionCausesNoRefusal`.
+**Test.** ~~`TestOutageAfterAShortCongestionCausesNoRefusal`~~.
+
+**Current tests.** `TestBacklogOfAnOutageCausesRefusalsOnlyIfItDoesNotDrain`. The pool [was rebuilt](../../decisions/transaction-pool.md).

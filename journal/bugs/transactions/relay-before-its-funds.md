@@ -5,7 +5,7 @@
 A witness can execute a transfer before the leader does, and then relay a transaction that this transfer funds. The leader keeps such a relay. The rebuilt pool read a blocked
 sender again only in its sweep, once a second, while witnesses complain after 650 ms. So an entry node that timed a late transaction could make honest witnesses blame an honest leader.
 
-The old pool read such a sender promptly. Its test, `TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt`, was deleted without a replacement. A review of the deleted tests found that.
+The old pool read such a sender promptly. Its test, ~~`TestRelayThatArrivesBeforeTheLeaderSeesItsFundsDoesNotFrameIt`~~, was deleted without a replacement. A review of the deleted tests found that.
 
 ## Fix
 

@@ -9,4 +9,6 @@ In one run of the tester's script, the longest pause was 123 ms, and the highest
 
 **Cost.** Each retry visits the pool's accounts once more. The exempt entry still yields to older entries of the arrival share, so in an overload a recent higher tip can leave four blocks in five without one.
 
-**Test.** `TestRestrictedEntryIsRetriedAfterTheGapTimeout` and `TestExemptEntriesFollowTheirTipsExceptInTheArrivalShare` failed without the fix.
+**Test.** `TestRestrictedEntryIsRetriedAfterTheGapTimeout` and ~~`TestExemptEntriesFollowTheirTipsExceptInTheArrivalShare`~~ failed without the fix.
+
+**Current tests.** `TestExemptEntriesAlternateBetweenTheHighestTipAndTheOldest`.

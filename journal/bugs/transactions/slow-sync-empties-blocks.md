@@ -12,4 +12,6 @@
 
 **Cost.** The payloads of one delivery start executing together. No format or protocol changes.
 
-**Tests.** `TestPayloadsOfOneDeliveryShareOneSync`, `TestQueuedSegmentsAreDeliveredInOneCall` and `TestProposalLeadCountsFromTheFirstUnexecutedTransaction`.
+**Tests.** `TestPayloadsOfOneDeliveryShareOneSync`, `TestQueuedSegmentsAreDeliveredInOneCall` and ~~`TestProposalLeadCountsFromTheFirstUnexecutedTransaction`~~.
+
+**Current tests.** `TestNonceChainsContinueOverUnexecutedPayloadsWithinTheWindow`. The [window](../../decisions/window-and-lists.md) replaced the count of the backlog.

@@ -8,4 +8,6 @@ Found by the developers in `chaos.toml`, on a machine that was short of CPU time
 
 **Cost.** A node notices a real slowdown one block later.
 
-**Test.** `TestOneStalledBlockDoesNotSetTheSlowdown`.
+**Test.** ~~`TestOneStalledBlockDoesNotSetTheSlowdown`~~.
+
+**Current tests.** `TestOnlyFullBlocksThatOutbidAnExecutableSubmissionAgeIt`. The pool [was rebuilt](../../decisions/transaction-pool.md). It measures no slowdown.

@@ -28,5 +28,7 @@ A further tester measured 55 to 60 s instead of 37 to 47 s with blocks of 5 s at
 
 **Runs.** The first 41 s of the scenario, 12 times on a busy VM: 9 had a congestion, and none a refusal. A node's whole backlog was at most 802 ms.
 
-**Tests.** `TestFewFullBlocksOfALongIntervalCauseNoRefusal` fails without the fix, with the same error. `TestOverloadOfALongIntervalBuildsOnlyOneShortBacklog` fails with the first attempt.
-`TestLastingOverloadOfALongIntervalIsRefused` bounds the cost.
+**Tests.** ~~`TestFewFullBlocksOfALongIntervalCauseNoRefusal`~~ fails without the fix, with the same error. ~~`TestOverloadOfALongIntervalBuildsOnlyOneShortBacklog`~~ fails with the first attempt.
+~~`TestLastingOverloadOfALongIntervalIsRefused`~~ bounds the cost.
+
+**Current tests.** `TestOnlyFullBlocksThatOutbidAnExecutableSubmissionAgeIt` and `TestOverloadKeepsBlocksFullAndTheBacklogShort`. The pool [was rebuilt](../../decisions/transaction-pool.md).

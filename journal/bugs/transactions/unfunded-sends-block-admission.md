@@ -8,4 +8,6 @@ Found by an independent model tester (limits). Beside one WebSocket that sent un
 
 **Cost.** A funded submission still waits behind the queue, for about 250 ms. Followers share one part at each validator.
 
-**Test.** `TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes`.
+**Test.** ~~`TestUnfundedTransactionsWithAHighTipCauseNoRefusalOfFundedOnes`~~.
+
+**Current tests.** `TestFloodWithAnUnfundedTipCausesNoRefusalOfAnotherClient`.

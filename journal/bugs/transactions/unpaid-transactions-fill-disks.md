@@ -17,10 +17,10 @@ Once the authorization is executed, the signer's nonce advances and it counts as
 
 Anyone can cause restrictions on purpose, and a restriction of only the skipped sender would bound nothing, because accounts are free. But nothing can drain the sender of a payload's first entry.
 So the leader starts its arrival share with the oldest restricted entry that is valid on the state after the parent, unless another entry of the share goes first.
-The first version ignored that order, and an independent model tester (transaction pool) took the whole share with one sender (`TestExemptEntryDoesNotPrecedeOlderEntriesOfTheArrivalShare`).
+The first version ignored that order, and an independent model tester (transaction pool) took the whole share with one sender (~~`TestExemptEntryDoesNotPrecedeOlderEntriesOfTheArrivalShare`~~).
 `TestSkippedEntriesOfOneSenderDoNotRestrictAnother` and `TestExemptEntryCannotBeDrained` cover the exemption.
 
-**Open.** That entry has no deadline, so a lying leader can omit it (`TestLeaderThatOmitsARestrictedEntryMissesTheDeadline`). An honest one also omits it while it has not executed the parent, which no voter can check.
+**Open.** That entry has no deadline, so a lying leader can omit it (~~`TestLeaderThatOmitsARestrictedEntryMissesTheDeadline`~~). An honest one also omits it while it has not executed the parent, which no voter can check.
 Taking an overdue entry on an unknown state would let a wallet store 128 KiB unpaid in each block, ten times the limiter's rate.
 
 A prototype let the entry node time its submissions regardless of the restriction. It passed that test, but was not kept: witnesses must time the entry too before a term ends,
@@ -29,3 +29,5 @@ and a deadline would apply to entries that an honest leader may not select. Two 
 **Cost.** One more read of a cached account for each admission, and one recovery for each authorization. During a restriction, a delegated sender waits for up to 30 s with whatever exceeds 4 KiB.
 
 **Test.** Each of `TestDrainedSendersStoreFewUnpaidBytes`, `TestEntryThatAnAuthorizationInvalidatesIsNotOrdered` and `TestEntriesThatEarlierNoncesMakeUnaffordableAreNotOrdered` failed without the fix. The tester's script passed once on the fixed programs, on 4 cores.
+
+**Current tests.** `TestExemptEntriesAlternateBetweenTheHighestTipAndTheOldest`. No test shows the omission.
