@@ -74,7 +74,7 @@ func (api ethAPI) FeeHistory(ctx context.Context, blockCount math.HexOrDecimal64
 	if err := validatePercentiles(getOrZero(percentiles)); err != nil {
 		return nil, err
 	}
-	if err := api.server.config.Checkpoints.CheckCurrent(); err != nil { // The history does not include fetched blocks.
+	if err := api.server.retryAfterPause(ctx, api.server.config.Checkpoints.CheckCurrent); err != nil { // The history does not include fetched blocks.
 		return nil, api.server.convertError(err)
 	}
 	return api.server.serveAdvice(ctx, newestID, func(ctx context.Context, chain snapshot) (any, error) {

@@ -57,7 +57,7 @@ func parseReceiptTimeout(parameter *json.RawMessage) time.Duration {
 func (s *Server) serveSend(ctx context.Context, raw []byte, timeout time.Duration, getResult func(context.Context, *acceptedSend) (any, error)) (json.RawMessage, error) {
 	var accepted *acceptedSend
 	result, err := s.admitRequest(ctx, func(ctx context.Context) (_ any, err error) {
-		if err := cmp.Or(s.checkFollowing(), jsonrpc.BeginWait(ctx)); err != nil {
+		if err := cmp.Or(s.retryAfterPause(ctx, s.checkFollowing), jsonrpc.BeginWait(ctx)); err != nil {
 			return nil, err
 		}
 		if accepted, err = s.submitTransaction(ctx, raw, timeout); err != nil {

@@ -154,15 +154,19 @@ func (s *Server) readChain(ctx context.Context, isUnconfirmed bool, read chainRe
 // and runs again on a confirmed one only if it returns errUnconfirmed.
 func (s *Server) serveChain(ctx context.Context, needsLatest bool, read chainReader) (json.RawMessage, error) {
 	return s.admitRequest(ctx, func(ctx context.Context) (any, error) {
-		if !needsLatest {
-			if encoding, err := s.readChain(ctx, true, read); !errors.Is(err, errUnconfirmed) {
-				return encoding, err
+		var encoding json.RawMessage
+		err := s.retryAfterPause(ctx, func() (err error) {
+			if !needsLatest {
+				if encoding, err = s.readChain(ctx, true, read); !errors.Is(err, errUnconfirmed) {
+					return err
+				}
 			}
-		}
-		if err := s.confirmLatest(ctx); err != nil {
-			return nil, err
-		}
-		return s.readChain(ctx, false, read)
+			if err = s.confirmLatest(ctx); err == nil {
+				encoding, err = s.readChain(ctx, false, read)
+			}
+			return err
+		})
+		return encoding, err
 	})
 }
 

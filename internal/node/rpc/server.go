@@ -148,6 +148,7 @@ type Server struct {
 	// sendTimes has the time of each recent eth_sendRawTransaction.
 	sendTimes       *lru.Cache[common.Hash, time.Time]
 	lastBacklogTime atomic.Pointer[time.Time]
+	pauses          pauseDetector
 	// storeUse is read-locked by each request that may use a store. Run locks it permanently.
 	storeUse sync.RWMutex
 
@@ -177,6 +178,7 @@ func New(config Config) (*Server, error) {
 		certifiedWaiters: newHeightWaiters(),
 		absenceHeights:   lru.NewCache[common.Hash, protocol.Height](maxAbsenceHeights),
 		sendTimes:        lru.NewCache[common.Hash, time.Time](maxSendTimes),
+		pauses:           pauseDetector{getTime: config.Now},
 		failure:          make(chan error, 1),
 	}
 	s.provers, s.blockProofs = newHeightCache(s.buildProver), newHeightCache(s.buildBlockProof)
@@ -224,6 +226,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer group.Wait()
 	defer stopTransport()
 	group.Go(func() { s.reportFailure(s.transport.Serve(transportCtx, s.listener, s.newHandler())) })
+	group.Go(s.runHeartbeat)
 	err := s.followCertified(ctx)
 	s.endLifetime()
 	s.storeUse.Lock()
