@@ -128,7 +128,7 @@ func (api ethAPI) GetTransactionByHash(ctx context.Context, hash common.Hash) (j
 		lookup, err := api.server.lookUpTransaction(chain, hash)
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, chain.checkVisible(0, false, err)
 		case errors.Is(chain.checkVisible(lookup.location.Height, lookup.isExecuted, nil), errUnconfirmed):
 			return nil, errUnconfirmed
 		case !lookup.isExecuted && lookup.pooled == nil:

@@ -25,6 +25,7 @@ type transactionLookup struct {
 
 // lookUpTransaction serves every search by hash that a client repeats while it waits. Missing blocks are an error only if
 // they can hold the transaction. They cannot while it is in the mempool, or if the node saw it unexecuted above them.
+// An error must pass chain.checkVisible before a client gets it.
 func (s *Server) lookUpTransaction(chain snapshot, hash common.Hash) (lookup transactionLookup, err error) {
 	// A transaction moves from the mempool to the chain, so this order of reads cannot miss it.
 	headHeight := chain.executed.Head().Load().Height()
@@ -43,10 +44,7 @@ func (s *Server) lookUpTransaction(chain snapshot, hash common.Hash) (lookup tra
 	case lookup.pooled != nil:
 		return lookup, nil
 	}
-	if err != nil {
-		return lookup, chain.checkVisible(lookup.location.Height, lookup.isExecuted, err)
-	}
-	return lookup, nil
+	return lookup, err
 }
 
 // isPooledAtHead reports whether the mempool still has transaction after it has applied every executed block. Only that proves

@@ -1,14 +1,15 @@
 package rpc
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/peerblocks"
 	"github.com/pinchain/pinchain/internal/node/rpc/jsonrpc"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -26,7 +27,8 @@ const (
 )
 
 // GetTransactionReceipt implements eth_getTransactionReceipt. It holds the request while the transaction is
-// about to be certified here, because after a null result stock clients sleep for 4 s.
+// about to be certified here, because after a null result stock clients sleep for 4 s. It also holds one for an unknown
+// transaction before it reports missing blocks: a wallet may have sent it to another node, and an error ends the client's wait.
 func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (json.RawMessage, error) {
 	s := api.server
 	holdCtx, cancel := context.WithDeadline(ctx, jsonrpc.GetArrivalTime(ctx).Add(maxReceiptHold))
@@ -40,13 +42,14 @@ func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (
 		isHeld := false
 		receipt, err := s.serveFetched(ctx, false, func(_ context.Context, chain snapshot, fetched peerblocks.Blocks) (any, error) {
 			receipt, isExpected, err := s.findReceipt(chain, fetched, hash)
-			// Only a null result that the client gets needs a confirmation.
-			if isHeld = isHolding && isExpected; receipt == nil && err == nil {
-				if err = errNullResult; !isHeld {
-					err = cmp.Or(chain.checkConfirmed(), err)
-				}
+			switch isHeld = isHolding && isExpected; {
+			case isHeld: // Only an absence that the client is told needs a confirmation.
+				return nil, errNullResult
+			case receipt == nil && (err == nil || errors.Is(err, gaps.ErrMissing)):
+				return nil, chain.checkVisible(0, false, err)
+			default:
+				return receipt, err
 			}
-			return receipt, err
 		})
 		if err != nil || !isHeld {
 			return receipt, err
@@ -65,7 +68,7 @@ func (api ethAPI) GetTransactionReceipt(ctx context.Context, hash common.Hash) (
 }
 
 // findReceipt returns nil without a certified receipt. isExpected then reports whether the
-// transaction is executed, or is in the mempool and follows no nonce gap.
+// transaction is executed, is in the mempool and follows no nonce gap, or is unknown to a node with missing blocks.
 func (s *Server) findReceipt(chain snapshot, fetched peerblocks.Blocks, hash common.Hash) (receipt *receiptJSON, isExpected bool, err error) {
 	if location, isFetched := fetched.FindTransaction(hash); isFetched {
 		receipt, err = s.readReceipt(fetched.FindBlock(location.Height), location)
@@ -74,7 +77,7 @@ func (s *Server) findReceipt(chain snapshot, fetched peerblocks.Blocks, hash com
 	lookup, err := s.lookUpTransaction(chain, hash)
 	switch {
 	case err != nil:
-		return nil, false, err
+		return nil, errors.Is(err, gaps.ErrMissing), err
 	case lookup.isExecuted && lookup.location.Height <= chain.latest:
 		receipt, err = s.readReceipt(nil, lookup.location)
 		return receipt, false, err

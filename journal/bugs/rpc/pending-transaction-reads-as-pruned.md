@@ -16,6 +16,8 @@ Without that step a lagging pool could hide an executed transaction. No test for
 
 **Cost.** One cache entry for each send, at most 131,072.
 
-**Still open.** A transaction that the node never had in its pool, or had before a restart, gets 4444 until it executes. The node would need the hashes of all pruned transactions to know better.
+**Later.** A request for the receipt of an unknown transaction [is now held](receipt-of-a-transaction-sent-elsewhere.md) for 2 s.
+
+**Still open.** A transaction that the node never had in its pool, or had before a restart, gets 4444 after that until it executes. The node would need the hashes of all pruned transactions to know better.
 
 **Tests.** `TestPruningNodeHasNoProofOfAPooledTransaction`, `TestPruningNodeReportsAReplacedTransactionAsAbsentWhileItIsPolled`, and the pruning node in `internal/portal/browser/faults.test.ts`.
