@@ -68,7 +68,7 @@ func startValidators(t *testing.T) (*protocoltest.Fixture, *p2ptest.Cluster, []*
 	return startPruningValidators(t, 0)
 }
 
-func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
+func startPruningValidators(t *testing.T, retainedBlocks uint64, clusterEdits ...func(*p2ptest.Cluster)) (*protocoltest.Fixture, *p2ptest.Cluster, []*validator) {
 	fixture := protocoltest.NewFixture(t, 4)
 	var validators []*validator
 	var running sync.WaitGroup
@@ -80,6 +80,9 @@ func startPruningValidators(t *testing.T, retainedBlocks uint64) (*protocoltest.
 		}
 	})
 	cluster := p2ptest.NewCluster(t, fixture)
+	for _, edit := range clusterEdits {
+		edit(cluster)
+	}
 	for index, signer := range fixture.Signers {
 		v := &validator{runResult: make(chan error, 1)}
 		v.Monitor = readiness.NewMonitor(readiness.Config{

@@ -45,6 +45,7 @@ const (
 	ChannelLastPayload           ChannelID = 35
 	ChannelNetworkChange         ChannelID = 40
 	ChannelEpochEnd              ChannelID = 41
+	ChannelNewCertificate        ChannelID = 45
 )
 
 // maxReceiveQueueBytes bounds one peer's messages that wait for the handler of one bulk channel.

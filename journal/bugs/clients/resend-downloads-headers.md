@@ -28,7 +28,9 @@
 
 **Cost.** One signature of each validator for each requested block, for at most 5 blocks a second from each node.
 
-**Still open.** The client downloads the headers if the node gets no f+1 votes: at a follower with fewer upstreams, for a pruned block from before rules version 3, or after 5 s in the [queue for the rate](../rpc/one-client-takes-all-recertifications.md).
+**Later.** A follower [gets the certificate from an upstream](../rpc/follower-gets-no-new-certificate.md).
+
+**Still open.** The client downloads the headers if the node gets no f+1 votes: while too few validators are reachable, for a pruned block from before rules version 3, or after 5 s in the [queue for the rate](../rpc/one-client-takes-all-recertifications.md).
 
 **Tests.** `TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader` downloads no header with a new certificate. Its part without one is expected to fail.
 `TestCachedAncestorCertificateProvesOnlyItsOwnEpoch` failed without the epoch in the key.
