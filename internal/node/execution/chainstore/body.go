@@ -2,8 +2,10 @@ package chainstore
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/ethereum/go-ethereum/common"
@@ -16,10 +18,15 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
-// Neither constructor fails with these options. Pebble and the cold files have their own checksums.
+// No constructor fails with these options. Pebble and the cold files have their own checksums.
 var (
 	bodyEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2))
 	bodyDecoder, _ = zstd.NewReader(nil)
+	// streamDecoders start no goroutine, so they need not be closed.
+	streamDecoders = sync.Pool{New: func() any {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+		return decoder
+	}}
 )
 
 // bodyRecord is a block without its header, and without the transactions that its payload holds.
@@ -99,10 +106,23 @@ func (r *bodyRecord) decode(compressed []byte) error {
 	return nil
 }
 
-// findBody returns nil if no block is stored at height.
-func (s *Store) findBody(database *pebble.DB, height protocol.Height) (*bodyRecord, error) {
+// decodeTransactions is decode for only the fields that readTransactions needs. It stops before the receipts, which can be far larger.
+func (r *bodyRecord) decodeTransactions(compressed []byte) error {
+	decoder := streamDecoders.Get().(*zstd.Decoder)
+	defer streamDecoders.Put(decoder)
+	if err := decoder.Reset(bytes.NewReader(compressed)); err != nil {
+		return err
+	}
+	stream := rlp.NewStream(decoder, 0)
+	_, err := stream.List()
+	// The last call removes the decoder's reference to compressed.
+	return cmp.Or(err, stream.Decode(&r.InlineTransactions), stream.Decode(&r.SkipCounts), decoder.Reset(nil))
+}
+
+// findBody returns nil if no block is stored at height. decode is a method of bodyRecord.
+func (s *Store) findBody(database *pebble.DB, height protocol.Height, decode func(*bodyRecord, []byte) error) (*bodyRecord, error) {
 	record := new(bodyRecord)
-	if found, err := useRecord(database, encodeHeightKey(prefixBody, height), record.decode); found || err != nil {
+	if found, err := useRecord(database, encodeHeightKey(prefixBody, height), func(compressed []byte) error { return decode(record, compressed) }); found || err != nil {
 		return record, err
 	}
 	if record, err := findVersion1Body(database, height); record != nil || err != nil {
@@ -112,7 +132,7 @@ func (s *Store) findBody(database *pebble.DB, height protocol.Height) (*bodyReco
 	if !found {
 		return nil, err
 	}
-	if err := record.decode(moved); err != nil {
+	if err := decode(record, moved); err != nil {
 		return nil, errkind.Corruptf("decode the cold body of block %d: %w", height, err)
 	}
 	return record, nil
@@ -135,7 +155,7 @@ func (s *Store) FindColdContent(heights gaps.Range) (_ protocol.Height, transact
 
 // readBody is findBody for a stored block.
 func (s *Store) readBody(database *pebble.DB, height protocol.Height) (*bodyRecord, error) {
-	record, err := s.findBody(database, height)
+	record, err := s.findBody(database, height, (*bodyRecord).decode)
 	if record == nil && err == nil {
 		return nil, errkind.Corruptf("block %d has no body", height)
 	}

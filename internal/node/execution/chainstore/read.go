@@ -178,7 +178,7 @@ func (s *Store) hasTransaction(database *pebble.DB, location TransactionLocation
 	if s.ListGaps().CheckStored(location.Height, location.Height) != nil {
 		return false, nil
 	}
-	body, err := s.findBody(database, location.Height)
+	body, err := s.findBody(database, location.Height, (*bodyRecord).decodeTransactions)
 	if body == nil || err != nil {
 		return false, err
 	}

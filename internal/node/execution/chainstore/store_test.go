@@ -24,6 +24,7 @@ import (
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
+	"github.com/pinchain/pinchain/internal/testtools/costtest"
 )
 
 // testStore is a Store on a real payload log.
@@ -229,4 +230,19 @@ func TestBlocksAreReadFromTheColdDirectory(t *testing.T) {
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
 	_, err = s.payloads.GetPayload(1)
 	require.ErrorIs(t, err, errkind.ErrUnavailable)
+}
+
+func TestLookupOfAHashDoesNotDecompressTheLogsOfItsBlock(t *testing.T) {
+	const logBytes = 32 << 20
+	s := openTestStore(t)
+	block, payload := s.finalizeBlock(3)
+	block.Receipts[0].Logs = []*types.Log{{Data: make([]byte, logBytes)}}
+	require.NoError(t, s.AppendEncodedBlock(s.EncodeBlock(block, payload)))
+	// A new decoder allocates its window.
+	require.NoError(t, costtest.Limit{BaseBytes: logBytes / 2}.Check(t, 0, func() error {
+		location, found, err := s.GetTransactionLocation(block.Transactions()[2].Hash(), getNoCachedBlock)
+		require.True(t, found)
+		require.Equal(t, TransactionLocation{Height: 1, Index: 2}, location)
+		return err
+	}))
 }
