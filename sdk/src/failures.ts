@@ -1,6 +1,9 @@
 // Decides when the errors of several nodes end a wait.
 
-import { isAcceptanceRuledOut } from "./retry.js";
+import { isAcceptanceRuledOut, isPermanentRefusal } from "./retry.js";
+
+/** A node drops a transaction after 2 minutes in its mempool. The margin covers a request that was still in transit. */
+const acceptanceLifetimeMs = 130_000;
 
 /** The errors of one wait that are not retryable, and the nodes that may have accepted its transaction. */
 export class FailureTracker<Node> {
@@ -8,6 +11,9 @@ export class FailureTracker<Node> {
   private readonly nodesWithOpenSend = new Set<Node>();
   /** A finished send may have been accepted by each of these. */
   private readonly acceptingNodes = new Set<Node>();
+  /** The `performance.now()` at which most nodes had first failed. */
+  private majorityFailureTime?: number;
+  private haveAcceptancesExpired = false;
 
   constructor(private readonly nodeCount: number) {}
 
@@ -37,13 +43,28 @@ export class FailureTracker<Node> {
 
   /**
    * Throws once most nodes have failed, so that one dishonest node among several cannot end the wait. They must include each
-   * node that may have accepted the transaction: the others validate it as a new one, so their errors say nothing about it.
+   * node that may have accepted the transaction: the others validate it as a new one, so their errors say nothing about its copy.
+   * That node may never answer again. It is not needed if the refusals are permanent, or are repeated after its copy has expired.
    */
   throwIfFinal(): void {
-    if (2 * this.errorByNode.size <= this.nodeCount || this.nodesWithOpenSend.size > 0) return;
-    const failedNodes = [...this.errorByNode.keys()];
-    if ([...this.acceptingNodes].some((node) => !this.hasFailed(node))) return;
-    const failedAcceptingNodes = failedNodes.filter((node) => this.acceptingNodes.has(node));
-    throw this.errorByNode.get(failedAcceptingNodes.at(-1) ?? failedNodes.at(-1)!);
+    const errors = [...this.errorByNode.values()];
+    if (!this.isMajority(errors)) return;
+    const permanentErrors = errors.filter(isPermanentRefusal);
+    if (this.isMajority(permanentErrors)) throw permanentErrors.at(-1);
+
+    const mayBePending = this.nodesWithOpenSend.size > 0 || [...this.acceptingNodes].some((node) => !this.hasFailed(node));
+    if (!mayBePending || this.haveAcceptancesExpired) {
+      const failedAcceptingNodes = [...this.errorByNode.keys()].filter((node) => this.acceptingNodes.has(node));
+      throw failedAcceptingNodes.length > 0 ? this.errorByNode.get(failedAcceptingNodes.at(-1)!) : errors.at(-1);
+    }
+    this.majorityFailureTime ??= performance.now();
+    if (performance.now() - this.majorityFailureTime >= acceptanceLifetimeMs) {
+      this.haveAcceptancesExpired = true;
+      this.errorByNode.clear(); // Every node gets the transaction again, because it may have become valid.
+    }
+  }
+
+  private isMajority(errors: unknown[]): boolean {
+    return 2 * errors.length > this.nodeCount;
   }
 }

@@ -19,6 +19,9 @@ export interface ErrorFields {
 const retryableCodes: unknown[] = [4, 5, -32002, -32005, -32603];
 /** Not ready, refused, syncing, overloaded, malformed, and two errors of Node.js before a connection exists. */
 const unacceptedCodes: unknown[] = [5, -32000, -32002, -32005, -32602, "ECONNREFUSED", "ENOTFOUND"];
+/** The refusals that no later block and no copy in another node's mempool can make false. */
+const permanentRefusalPattern =
+  /nonce too low|invalid sender|intrinsic gas too low|floor data gas|oversized data|type not supported|priority fee per gas higher/;
 const prunedHistoryCode = 4444;
 const connectionErrorNames: unknown[] = ["TimeoutError", "WebSocketRequestError", "SocketClosedError"];
 
@@ -54,6 +57,11 @@ export function isAcceptanceRuledOut(error: unknown): boolean {
   if (findCause(error, ({ data }) => Boolean(data))) return false;
   const isRejectedStatus = (status = 0) => status >= 400 && status < 500 && status !== 408;
   return findCause(error, ({ code, status }) => unacceptedCodes.includes(code) || isRejectedStatus(status)) !== undefined;
+}
+
+/** Reports whether the error of a send shows that the transaction can never execute, provided that the node is honest. */
+export function isPermanentRefusal(error: unknown): boolean {
+  return findCause(error, ({ code, details = "" }) => code === -32000 && permanentRefusalPattern.test(details)) !== undefined;
 }
 
 /** Reports whether a node has deleted the blocks that could hold the answer. */

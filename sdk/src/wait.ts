@@ -1,9 +1,10 @@
 // The loop behind every action that waits: it polls the nodes of a client until one has the result.
 
-import { type Client, createClient, type FallbackTransport, type Transport, type WebSocketTransport } from "viem";
+import { type Client, createClient, type FallbackTransport, type Transport } from "viem";
 
 import { FailureTracker } from "./failures.js";
 import { isRequestTimeout, isRetryable } from "./retry.js";
+import { closeDeadSocket, requireOpenSocket } from "./sockets.js";
 
 export interface WaitOptions {
   /** Ends the wait, which has no timeout of its own. Use `AbortSignal.timeout`. */
@@ -49,14 +50,6 @@ function sleep(durationMs: number, signal: AbortSignal): Promise<void> {
   });
 }
 
-/** viem sends keepalive messages, but never checks for a reply. It connects again once the socket is closed. */
-async function closeDeadSocket(client: Client, node: NodeConnection): Promise<void> {
-  if (node.config.type !== "webSocket") return;
-  const { socket } = await (node as ReturnType<WebSocketTransport>).value!.getRpcClient();
-  const probe = client.request({ method: "net_version" }, { retryCount: 0 });
-  if (await probe.then(() => false, isRequestTimeout)) socket.close();
-}
-
 /**
  * Returns the first result that is not null. It starts with `nodes[0]`, adds another node each `hedgeDelayMs`, and moves the
  * one with the result to the front of `nodes`. It reports each error that is not retryable to `failures`, which decides when
@@ -81,6 +74,7 @@ export async function pollUntil<Result>(
     for (; ; await sleep(pollingInterval, signal)) {
       signal.throwIfAborted();
       try {
+        await requireOpenSocket(node);
         const result = await poll(nodeClient, node);
         if (result !== null) return { result, node };
       } catch (error) {

@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { describe, it } from "node:test";
+import { describe, it, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
   createClient,
@@ -273,6 +273,37 @@ describe("a send through three nodes", { concurrency: true }, () => {
   it("outlasts one node that accepts and then refuses", async () => {
     const sends = [createFailingSend(), () => rejectWithCode(-32005), () => sendVector.Proof];
     assert.equal((await sendThroughNodes(sends, false)).transactionHash, sendVector.TransactionHash);
+  });
+});
+
+describe("a send through three nodes, of which the first never answers", () => {
+  const holdRequest = () => new Promise(() => undefined);
+
+  it("throws a permanent refusal of the others at once", () => {
+    const refuseNonce = () => rejectWithReply({ code: -32000, message: "nonce too low: next nonce 1, tx nonce 0" });
+    return assert.rejects(sendThroughNodes([holdRequest, refuseNonce, refuseNonce], false), /nonce too low/);
+  });
+
+  /** Returns the result of a send whose third node refuses it, and calls `resend` for the next attempt, over 2 minutes later. */
+  function sendPastExpiry(test: TestContext, resend: () => unknown) {
+    let nowMs = 0;
+    test.mock.method(performance, "now", () => nowMs);
+    const refuseAndAdvanceClock = () => {
+      void setTimeout(100).then(() => (nowMs = 130_000));
+      return refuseSend();
+    };
+    const checkAndResend = () => (nowMs > 0 ? resend() : rejectWithReply({ code: -32000, message: "early resend" }));
+    return sendThroughNodes([holdRequest, refuseSend, chainHandlers(refuseAndAdvanceClock, checkAndResend)], false);
+  }
+
+  it("throws another refusal if the others repeat it after the first node's copy has expired", async (test) => {
+    const resend = test.mock.fn(refuseSend);
+    await assert.rejects(sendPastExpiry(test, resend), { code: -32000 });
+    assert.equal(resend.mock.callCount(), 1);
+  });
+
+  it("returns the receipt if the transaction has become valid by then", async (test) => {
+    assert.equal((await sendPastExpiry(test, () => sendVector.Proof)).transactionHash, sendVector.TransactionHash);
   });
 });
 

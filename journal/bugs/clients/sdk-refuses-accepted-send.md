@@ -16,4 +16,6 @@ A node that has failed is polled for the receipt, so the send also completes if 
 **Cost.** If a node may have accepted a send and never answers again, a true refusal is not reported, and the send lasts until its signal. One dishonest node can cause that, but cannot withhold a receipt.
 A node that is down counts so too if its error does not show that no connection existed, as in a browser or over a WebSocket.
 
+**Later.** That wait [is now bounded](sdk-send-waits-for-a-silent-node.md).
+
 **Tests.** "a send through three nodes" in `sdk/test/verifier.test.ts`.
