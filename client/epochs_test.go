@@ -159,6 +159,7 @@ func TestResendOfAnEarlierEpochDoesNotDownloadEveryLaterHeader(t *testing.T) {
 	node.recertifiedProof = nil // The node cannot obtain f+1 new votes.
 	_, err = node.dialClient(t, verifier).SendTransactionVerified(t.Context(), block.Transactions[0])
 	require.NoError(t, err)
+	require.LessOrEqual(t, node.servedHeaderCount.Load(), int64(laterBlockCount), "a header was downloaded twice")
 	knownbug.ExpectFailure(t, "downloaded headers", func(t testing.TB) {
 		require.Less(t, node.servedHeaderCount.Load(), int64(laterBlockCount/2), "downloaded headers")
 	})

@@ -20,6 +20,7 @@ import (
 	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/platform/process"
 )
 
 // startPreminedChain serves a private branch from the genesis block of a public network, with valid proof of work.
@@ -56,13 +57,18 @@ func (o *operator) readStatus() string {
 func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	runInParallel(t)
 	chain := startPreminedChain(t, &chaincfg.SigNetParams)
-	for range 18 { // A node whose peer announces no new block answers once that many are recent.
+	for range 6 {
 		chain.mineBlock()
 	}
 	o := initializeOperatorOn(t, bitcoin.Signet, "alice", chain.peer.Address())
 	require.Regexp(t, "^tb1q", o.anchorAddress)
 	runProgram(t, "pinchain", o.listGenesisArguments("--external-peer", chain.peer.Address())...)
 	o.startNode()
+	// Six recent blocks suffice only once the peer has announced another.
+	waitForText(t, fmt.Sprintf("external block %d of %[1]d, 1 of 1", chain.tip.Ref.Height), func() string {
+		return o.waitForPage(o.rpcAddress+"/readyz", http.StatusServiceUnavailable)
+	})
+	chain.mineBlock()
 	chain.validators = []*client.Client{o.dialReadyNode()}
 
 	chain.fundAddresses(100_000, o.anchorAddress)
@@ -70,6 +76,12 @@ func TestNetworkOnSignetBecomesSuperfinal(t *testing.T) {
 	require.NotContains(t, o.readStatus(), "External peer")
 	require.Contains(t, runProgram(t, "pinchain", "verify", "--genesis", filepath.Join(o.directory, "genesis.json"),
 		"--rpc", "http://"+o.rpcAddress, "--external-peer", chain.peer.Address()), "agrees with the external chain")
+
+	// Over 18 blocks are recent now, so a node without a record of its scan needs no announcement.
+	process.Stop(o.node)
+	require.NoError(t, os.Remove(filepath.Join(o.directory, "data", "end-scan-recent")))
+	o.startNode()
+	o.dialReadyNode()
 }
 
 // A testnet4 block costs 2^32 hashes, so this chain has only four, and they are old.

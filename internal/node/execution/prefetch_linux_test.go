@@ -21,7 +21,6 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution/abiword"
 	"github.com/pinchain/pinchain/internal/node/execution/executiontest"
-	"github.com/pinchain/pinchain/internal/platform/process"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -40,6 +39,13 @@ func newDeviceReader(t *testing.T) func() error {
 		_, err := file.ReadAt(make([]byte, byteCount), 0)
 		return errors.Join(evictionErr, err)
 	}
+}
+
+// countDeviceBlocks asks the kernel itself, so that a defect in the node's own counter cannot skip a test.
+func countDeviceBlocks(t *testing.T) int64 {
+	var usage unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	return usage.Inblock
 }
 
 // newSlowTableFS returns a file system on which a read of a state table causes a read of the device and takes 20 ms once
@@ -87,7 +93,7 @@ func TestStateReadsOverlapOnceTheyWaitForTheDisk(t *testing.T) {
 	replica.Reopen()
 	replica.Chain.WaitForPreload()
 	isSlow.Store(true)
-	initialReadBytes := process.CountDiskReadBytes()
+	initialBlockCount := countDeviceBlocks(t)
 	// The first block waits for the disk, the second observes that, and the third is prefetched.
 	for height, count := range []int{16, 0, transactionCount} {
 		payload := h.NewPayload(h.GetHeadPayload(), nil)
@@ -97,7 +103,7 @@ func TestStateReadsOverlapOnceTheyWaitForTheDisk(t *testing.T) {
 		}
 		requireEqualBlocks(t, h.ExecutePayload(payload.Seal()), replica.ExecutePayload(payload.Seal()))
 	}
-	if process.CountDiskReadBytes() == initialReadBytes {
+	if countDeviceBlocks(t) == initialBlockCount {
 		t.Skip("the temporary directory is not on a device")
 	}
 	require.Greater(t, getPeakReadCount(), 4)

@@ -23,5 +23,5 @@ The figures are from 100,000 random samples of exponential intervals, with a per
 **Cost.** The share of starts in the table. It excludes a restart on the same disk within the period. After a pause of the external chain, a node that starts may wait for one more block.
 
 **Tests.** `TestSeventeenFutureTimestampsDoNotMakeAnOldTipRecent` and `TestSixRecentTimestampsSufficeOnceThePeerAnnouncesANewBlock`. `TestEighteenFutureTimestampsDoNotMakeAnOldTipRecent` is expected to fail.
-`TestNetworkOnSignetBecomesSuperfinal` mines 18 recent blocks before its start instead of six.
+`TestNetworkOnSignetBecomesSuperfinal` has both on a real node: six recent blocks and an announcement, and later a start at over 18 without one.
 A real node on `regtest`, behind a mock peer that had stopped at six blocks dated an hour ahead, answered within 3 s without the fix. With it, the node refused for the 20 s of the test, and answered after a seventh block.

@@ -30,6 +30,7 @@ func TestMissedUncertifiedAnchorsDoNotCostOneSignatureCheckEach(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Nil(t, end)
+	require.LessOrEqual(t, checkCount.Load(), int64(anchorCount), "an anchor was checked twice")
 	knownbug.ExpectFailure(t, "signature checks", func(t testing.TB) {
 		require.Less(t, checkCount.Load(), int64(anchorCount), "signature checks")
 	})

@@ -121,6 +121,7 @@ func TestUnusedGasOfTransfersBetweenParallelCallsAddsNoSerialWork(t *testing.T) 
 	require.InEpsilon(t, expected, measureSerialWork(plain, params.MaxTxGas), 0.01)
 	require.InEpsilon(t, expected, measureSerialWork(delegated, shortGasLimit), 0.01)
 	actual := measureSerialWork(delegated, params.MaxTxGas)
+	require.Less(t, actual, expected*31/10, "the block is worse than one without its three workers")
 	knownbug.ExpectFailure(t, "serial work", func(t testing.TB) { require.InEpsilon(t, expected, actual, 0.01, "serial work beside calls of code") })
 }
 
