@@ -26,7 +26,7 @@ async function getRpcClient(node: Connection): Promise<RpcClient> {
     return rpcClient;
   };
   const errorInstance = new WebSocketRequestError({ details: "the handshake failed", url: rpcClientByNode.get(node)?.url ?? "" });
-  return withTimeout(connect, { errorInstance, timeout: node.config.timeout ?? 0 }).catch((error: ErrorFields) => {
+  return withTimeout(connect, { errorInstance, timeout: node.config.timeout ?? 0 }).catch((error: Error & ErrorFields) => {
     throw error.type === "error" ? errorInstance : error; // Any other error than the socket's event, such as an invalid URL, is final.
   });
 }

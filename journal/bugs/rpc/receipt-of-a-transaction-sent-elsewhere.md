@@ -17,7 +17,7 @@
 | Ask the leader for the transaction, and check its nonce | It proves absence, but the leader lacks a transaction behind a nonce gap, and a restart loses a pool. Every lookup of an unknown hash at any node would cost the leader a request. |
 | Store the pool's hashes across a restart | A transaction that survives the restart is at the leader, and executes within the hold. A lost one would read as pending for ever. |
 
-**Cost.** 4444 for a receipt that is really pruned takes 2 s longer, once for a whole batch.
+**Cost.** 4444 for a receipt that is really pruned takes 2 s longer, once for a whole batch. So does the dashboard's search for a Bitcoin txid on a pruning node.
 
 **Still open.** A transaction that waits at another node for over 2 s, or that a restart has lost, still gets 4444. That answer claims nothing false, but ethers ends its process at any failed poll.
 

@@ -7,7 +7,7 @@
 **Cause.** The pause ends the lease. The requests wait in the socket's buffer, so the node reads them before its first round after the pause has any reply. It refused them before it had tried to become current.
 
 **Fix.** A heartbeat detects a pause of the process. For 5 s after one, a request that finds the node unavailable waits until it has a lease, and is then served again. That includes a request that was already running, and a pause of the whole machine.
-All 16 sends then succeeded, at most 0.6 s after the pause. With five nodes on one busy core, a validator needed 2 to 4 s, so a first limit of 3 s was too short.
+All 16 sends then succeeded, at most 1.2 s after the pause. With five nodes on one busy core, a validator needed 2 to 4 s, so a first limit of 3 s was too short.
 
 **Rejected.** Holding requests whenever the lease has just ended: a node that is cut off or overloaded would delay the error on which clients with several nodes leave it. A longer lease: it bounds how old an answer may be.
 
