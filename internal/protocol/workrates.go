@@ -46,6 +46,8 @@ type WorkRates struct {
 	// Query applies to a call of the external chain precompile, QueryItem to each item of it, and
 	// QuerySlot to each item that it reads from storage.
 	Query, QueryItem, QuerySlot int64
+	// QueryTransaction is added for an item that is a txid, whose lookup scans the transaction's outputs without a cache.
+	QueryTransaction int64
 	// PrecompilePercent has the work of each standard precompile, as a percentage of its gas.
 	PrecompilePercent map[common.Address]int64
 	// MaxSurcharge is the most by which a transaction's work may exceed its gas at any time. Plain gas is known only
@@ -157,6 +159,7 @@ func newVersion5Rates() *WorkRates {
 	rates.ExcludesCallDataFloor = true
 	rates.KeccakBlock, rates.ReplacesKeccakGas = 85, true
 	rates.DiscountedSlots, rates.ExcessColdSlot, rates.DiscountedAccounts = 12, 80, 4
+	rates.QueryTransaction = 62
 	// Wrong hints cost the verification of their batch and its recovery. With correct hints, the price is that of version 4.
 	rates.Transaction.Total, rates.HintDiscount = 13_000, 9100
 	rates.PrecompilePercent[common.Address{19: 0x09}] = 250 // BLAKE2F

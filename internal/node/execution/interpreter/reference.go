@@ -130,6 +130,6 @@ type meteredQueries struct {
 
 func (q meteredQueries) Run(input []byte) ([]byte, error) {
 	query := q.ParseQuery(input)
-	q.meter.AddQuery(query.Gas, query.ItemCount, query.SearchWork)
+	q.meter.AddQuery(query.Gas, query.ItemCount, query.TxidCount, query.SearchWork)
 	return q.Contract.Run(input)
 }

@@ -42,9 +42,9 @@ func (m *Meter) checkLongCall(work int64) {
 	}
 }
 
-// AddQuery precedes the answer to a call of the external chain precompile, once its gas is paid.
-func (m *Meter) AddQuery(gas uint64, itemCount int, searchWork uint64) {
+// AddQuery precedes the answer to a call of the external chain precompile, once its gas is paid. txidCount of its itemCount items are txids.
+func (m *Meter) AddQuery(gas uint64, itemCount, txidCount int, searchWork uint64) {
 	m.checkLongCall(int64(searchWork))
 	m.replacedGas += int64(gas)
-	m.addComputation(m.rates.Query + m.rates.QueryItem*int64(itemCount) + int64(searchWork))
+	m.addComputation(m.rates.Query + m.rates.QueryItem*int64(itemCount) + m.rates.QueryTransaction*int64(txidCount) + int64(searchWork))
 }

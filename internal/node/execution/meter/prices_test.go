@@ -13,6 +13,8 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
+	"github.com/pinchain/pinchain/internal/node/execution/system"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
@@ -62,6 +64,21 @@ func TestBudgetOfOneSecondAdmitsOnlyTheHashesThatTheCoresCanCompute(t *testing.T
 		work := measureCallWork(t, bytes.Repeat(hashes, 2), target, nil) - measureCallWork(t, hashes, target, nil)
 		requireAffordableOperations(t, hashCount*permutationCount, work, permutationTime)
 	}
+}
+
+func TestBudgetOfOneSecondAdmitsOnlyTheTxidLookupsThatTheCoresCanMake(t *testing.T) {
+	t.Parallel()
+	// lookupTime was measured for existing txids among 4 million outputs. A contract can repeat a batch without further call data.
+	const lookupTime, txidCount = 690 * time.Nanosecond, 100
+	input := contracts.NewIExternalChain().PackGetConfirmationsBatch(make([][32]byte, txidCount))
+	measureBatchWork := func(batchCount int) int64 {
+		code := program.New().Op(vm.CALLDATASIZE, vm.PUSH0, vm.PUSH0, vm.CALLDATACOPY)
+		for range batchCount {
+			code.StaticCall(nil, system.Address, 0, len(input), 0, 0)
+		}
+		return measureCallWork(t, code.Bytes(), target, input)
+	}
+	requireAffordableOperations(t, txidCount, measureBatchWork(2)-measureBatchWork(1), lookupTime)
 }
 
 func TestBudgetOfOneSecondAdmitsOnlyTheColdReadsThatTheCoresCanMake(t *testing.T) {

@@ -50,15 +50,21 @@ type method struct {
 	answer func(c *Contract, items []byte) ([]byte, error)
 }
 
+// The items of these methods are txids.
+var (
+	confirmationsMethod      = &method{"getConfirmations(bytes32)", staticTuple, abiword.Size, lookupGas, (*Contract).getConfirmations}
+	confirmationsBatchMethod = &method{"getConfirmationsBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).getConfirmationsBatch}
+)
+
 var methodsBySelector = indexMethods([]*method{
 	{"getOutput(bytes32,uint32)", staticTuple, 2 * abiword.Size, lookupGas, (*Contract).getOutput},
 	{"getOutputById(bytes32)", staticTuple, abiword.Size, lookupGas, (*Contract).getOutputByID},
 	{"isUnspent(bytes32)", staticTuple, abiword.Size, lookupGas, (*Contract).isUnspent},
-	{"getConfirmations(bytes32)", staticTuple, abiword.Size, lookupGas, (*Contract).getConfirmations},
+	confirmationsMethod,
 	{"getOutputBatch(bytes)", packedBytes, outpointBytes, lookupGas, (*Contract).getOutputBatch},
 	{"getOutputByIdBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).getOutputByIDBatch},
 	{"isUnspentBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).isUnspentBatch},
-	{"getConfirmationsBatch(bytes32[])", wordArray, abiword.Size, lookupGas, (*Contract).getConfirmationsBatch},
+	confirmationsBatchMethod,
 	{"sumStoredSpendable(address,bytes32,uint8,uint256)", slotRange, slotRangeBytes, storedLookupGas, (*Contract).sumStoredSpendable},
 	{"getPin()", staticTuple, 0, 2 * cachedSlotGas, (*Contract).getPin},
 	{"getHeader(uint32)", staticTuple, abiword.Size, lookupGas, (*Contract).getHeader},

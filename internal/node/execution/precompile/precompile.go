@@ -83,6 +83,8 @@ type Query struct {
 	Gas uint64
 	// ItemCount is the number of lookups that the input asks for, or 0 if it is malformed.
 	ItemCount int
+	// TxidCount is ItemCount for a method that looks up whole transactions, and otherwise 0.
+	TxidCount int
 	// SearchWork is the part of Gas that counts as work in full, in place of ItemCount. Only the script methods have any.
 	SearchWork uint64
 	// method is nil if the input is malformed.
@@ -98,7 +100,11 @@ func (c *Contract) ParseQuery(input []byte) Query {
 			if isScriptMethod {
 				return Query{Gas: baseGas + itemsGas, SearchWork: itemsGas, method: method, input: input, items: items}
 			}
-			return Query{Gas: baseGas + itemsGas, ItemCount: itemCount, method: method, input: input, items: items}
+			query := Query{Gas: baseGas + itemsGas, ItemCount: itemCount, method: method, input: input, items: items}
+			if method == confirmationsMethod || method == confirmationsBatchMethod {
+				query.TxidCount = itemCount
+			}
+			return query
 		}
 	}
 	return Query{Gas: baseGas}
