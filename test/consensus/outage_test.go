@@ -24,3 +24,19 @@ func TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds(t *testing.T) {
 	gap := measureWindow(t, s, "onset", 20*time.Second).MaxBlockGap
 	require.Less(t, gap, 10*time.Second, "block gap")
 }
+
+// Only the probes show that the outage has ended, because the first leader after it finalizes nothing.
+func TestLeaderThatFinalizesNothingAfterAnOutageStopsBlocksForUnderTenSeconds(t *testing.T) {
+	t.Parallel()
+	delay := time.Millisecond
+	s := startFourValidators(t, &delay)
+	delay = 5 * time.Second
+	require.NoError(t, s.RunFor(5*time.Minute))
+	leaders := s.GetLeaders()
+	s.SetLie(leaders.Leaders[1], simulation.WithholdPayload)
+	for s.GetLeaders().Term == leaders.Term {
+		require.NoError(t, s.RunFor(100*time.Millisecond))
+	}
+	delay = time.Millisecond
+	require.Positive(t, measureWindow(t, s, "recovery", 10*time.Second).BlockCount)
+}

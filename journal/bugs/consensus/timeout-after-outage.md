@@ -8,6 +8,10 @@
 
 **Result.** The simulated gap fell from 16 to 8.1 s. `TestBlocksContinueOnSlowLinksBesideFalseComplaints` still passes with message delays of 3 s.
 
-**Still open.** If the first leader after the outage finalizes no block at all, the validators cannot tell that from the outage, and wait up to 16 s.
+**The second fix.** If the first leader after the outage finalized no block at all, the validators still waited 16 s. They cannot tell that from the outage by its blocks, but they probe each other every second.
+The timeout is now at most 8 s while a quorum answers within a quarter of that. This replaces the first fix.
 
-**Test.** `TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds`, which was an expected failure.
+**Cost.** A network with short round trips that needs over 8 s for one stage of a block, for lack of bandwidth or CPU time, now makes no progress. That limit was 16 s.
+We rejected lowering the timeout only at the moment when the round trips shorten, because an outage of the processors shows no such moment.
+
+**Tests.** `TestFaultyLeaderAfterAnOutageStopsBlocksForUnderTenSeconds`, which was an expected failure, `TestLeaderThatFinalizesNothingAfterAnOutageStopsBlocksForUnderTenSeconds` and `TestOnlySlowLinksKeepTheLongestTimeout`.

@@ -150,5 +150,5 @@ func (l *Locator) BuildTopology(now time.Duration) Topology {
 		}
 	}
 	groups = slices.DeleteFunc(groups, func(group []quorum.ValidatorIndex) bool { return len(group) == 0 })
-	return Topology{Groups: groups, NearPeers: nearPeers, OuterPeers: outerPeers, IsRemote: l.isRemote(now)}
+	return Topology{Groups: groups, NearPeers: nearPeers, OuterPeers: outerPeers, QuorumRoundTrip: quorumRoundTrip, IsRemote: l.isRemote(now)}
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -27,6 +28,8 @@ type Topology struct {
 	NearPeers []quorum.ValidatorIndex
 	// OuterPeers are much farther from this validator than its nearest quorum.
 	OuterPeers []quorum.ValidatorIndex
+	// QuorumRoundTrip is the time in which this validator can hear back from a quorum, or 0 if it is unknown.
+	QuorumRoundTrip time.Duration
 	// IsRemote is set if a quorum of validators would each finalize blocks much sooner as the leader.
 	IsRemote bool
 }

@@ -170,3 +170,30 @@ func TestCongestionExcusesOneStallButNoSlowerRate(t *testing.T) {
 		require.Equal(t, isTolerated, m.GetCause() == "", "%d gaps", gapCount)
 	}
 }
+
+func TestCongestionExcusesStallsForAQuarterOfTheTime(t *testing.T) {
+	const stall = 350 * time.Millisecond
+	for runningCount, isTolerated := range map[int]bool{3: false, 11: true} {
+		m, now, isMissed := NewMonitor(DefaultSettings(), 1, 0), time.Duration(0), false
+		for index := 0; now < 10*time.Second; index++ {
+			m.RecordLoad(now, true)
+			m.RecordProposal(now)
+			if index%(runningCount+1) == runningCount {
+				now += stall
+			} else {
+				now += m.BlockInterval
+			}
+			isMissed = isMissed || now > m.GetProposalDeadline()
+		}
+		require.Equal(t, isTolerated, !isMissed, "%d proposals between stalls", runningCount)
+	}
+}
+
+func TestOnlySlowLinksKeepTheLongestTimeout(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{0: 16 * time.Second, time.Second: 8 * time.Second, 3 * time.Second: 16 * time.Second} {
+		m := NewMonitor(DefaultSettings(), 1, 0)
+		endTerms(m, 10, consensus.CauseTimeout)
+		m.RecordRoundTrip(roundTrip)
+		require.Equal(t, expected, m.GetTimeout(), "round trip %s", roundTrip)
+	}
+}

@@ -31,11 +31,13 @@ const (
 	// the last full block, because a leader near its capacity fills only some of its blocks.
 	congestionMargin   = 400 * time.Millisecond
 	congestionDuration = 5 * time.Second
+	// Stalls fill blocks too, so the margin ends once they exceed 1/stallDivisor of the time by that share of congestionDuration.
+	stallDivisor = 4
 
 	maxDoublings = 5
-	// maxLiveDoublings applies to terms that finalize blocks. Their timeout sufficed for a block, so they must not
-	// raise it to where one faulty leader exceeds the promised block gap of 10 s.
-	maxLiveDoublings = 4
+	// maxLiveDoublings applies to terms that finalize blocks, and while it allows for timeoutRoundTrips to a quorum. With a longer
+	// timeout, one faulty leader exceeds the promised block gap of 10 s.
+	maxLiveDoublings, timeoutRoundTrips = 4, 4
 	// The timeout doubles once after earlyFailureCount failed leaders, although faulty leaders may be the cause: f+1
 	// terms of a large network would take too long if its links are slow.
 	earlyFailureCount = 10
@@ -88,6 +90,8 @@ type termRecord struct {
 	progressAt time.Duration
 	// proposedAt is the time of the start, or of the latest proposal.
 	proposedAt time.Duration
+	// stallTime sums the intervals between proposals that exceed the stage timeout, less 1/stallDivisor of all intervals.
+	stallTime time.Duration
 	// delay is how far the finalizations are behind the lowest tolerated block rate.
 	delay                                   time.Duration
 	hasProposed, hasNotarized, hasFinalized bool
@@ -154,7 +158,7 @@ func (m *Monitor) IsCongested() bool { return m.isCongested }
 
 // getStallMargin extends each single wait for the leader, but not the tolerated mean interval.
 func (m *Monitor) getStallMargin() time.Duration {
-	if m.isCongested {
+	if m.isCongested && m.term.stallTime <= congestionDuration/stallDivisor {
 		return congestionMargin
 	}
 	return 0
@@ -185,6 +189,11 @@ func (m *Monitor) GetProposalDeadline() time.Duration {
 
 // RecordProposal takes the first evidence of a proposal of the current term.
 func (m *Monitor) RecordProposal(now time.Duration) {
+	interval := now - m.term.proposedAt
+	if m.term.hasProposed && interval > m.GetStageTimeout() {
+		m.term.stallTime += interval
+	}
+	m.term.stallTime = max(m.term.stallTime-interval/stallDivisor, 0)
 	m.term.proposedAt, m.term.hasProposed = now, true
 }
 
@@ -276,12 +285,15 @@ func (m *Monitor) RecordFinalization(now time.Duration, blockCount int) {
 	}
 }
 
-// RecordBlockLatency takes the time from the arrival of a proposal to its finalization. One fast block shows that an outage has ended.
-// A faulty leader can fake that only for validators outside the block's quorum, which are too few to end a term.
-func (m *Monitor) RecordBlockLatency(latency time.Duration) {
-	if latency < m.GetBaseTimeout() {
-		m.doublingCount = min(m.doublingCount, maxLiveDoublings)
+// RecordRoundTrip takes the time in which a quorum answers this validator's probes, or 0 if that is unknown. It is due periodically, and
+// reports whether it has lowered the timeout. Only slow links need more than maxLiveDoublings, so a short round trip shows that an outage
+// has ended, whatever the leader does. Faulty validators cannot fake that, because a quorum has f+1 honest ones.
+func (m *Monitor) RecordRoundTrip(roundTrip time.Duration) (isLowered bool) {
+	if m.doublingCount <= maxLiveDoublings || roundTrip == 0 || timeoutRoundTrips*roundTrip > m.computeTimeout(maxLiveDoublings) {
+		return false
 	}
+	m.doublingCount = maxLiveDoublings
+	return true
 }
 
 // IsPlannedEndNear reports whether a proposal at now is among the last two of a term of TermDuration.

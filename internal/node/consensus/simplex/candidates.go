@@ -94,7 +94,7 @@ func (m *Machine) admitCandidate(from quorum.ValidatorIndex, part proposalPart) 
 	if slices.ContainsFunc(r.candidates, func(c *candidate) bool { return c.Header.Leader == header.Leader }) {
 		m.reportInvalidProposal(header.Leader, header.View)
 	}
-	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, receivedAt: m.now, assembler: m.codec.NewAssembler(header.Payload)}
+	c := &candidate{SignedHeader: signed, ref: vote.BlockRef, assembler: m.codec.NewAssembler(header.Payload)}
 	r.candidates = append(r.candidates, c)
 	m.observeProposal(header.View)
 	m.addVote(header.Leader, vote)

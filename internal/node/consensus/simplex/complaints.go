@@ -46,10 +46,8 @@ func (m *Machine) observeCertificate(certificate *Certificate, finalizedCount in
 	if certificate.View.Term() != l.monitoredTerm || !certificate.Kind.isForBlock() {
 		return
 	}
-	if c := m.findCandidate(certificate.BlockRef); c == nil {
+	if m.findCandidate(certificate.BlockRef) == nil {
 		l.monitor.RecordProposal(m.now)
-	} else if certificate.Kind == Finalize {
-		l.monitor.RecordBlockLatency(m.now - c.receivedAt)
 	}
 	m.checkSupportedBlock(certificate.BlockRef)
 	if l.monitor.RecordNotarization(m.now); certificate.Kind == Finalize {
@@ -96,6 +94,9 @@ func (m *Machine) isRemoteHandoverDue() bool {
 func (m *Machine) handleDuty(polled DutyPolled) {
 	monitor, term := m.leaders.monitor, m.getTerm()
 	monitor.RecordLoad(m.now, polled.IsCongested)
+	if monitor.RecordRoundTrip(m.getTopology().QuorumRoundTrip) {
+		m.scheduleRules()
+	}
 	if self := &m.peers[m.self]; self.isUnfitToLead != polled.IsUnfitToLead {
 		self.isUnfitToLead, m.log.isAnnouncementDue = polled.IsUnfitToLead, true
 		m.scheduleRules()

@@ -30,8 +30,7 @@ type round struct {
 // candidate is a proposal with a verified leader signature.
 type candidate struct {
 	SignedHeader
-	ref        BlockRef
-	receivedAt time.Duration
+	ref BlockRef
 	// assembler is nil once the payload is known or has proved undecodable.
 	assembler *dispersal.Assembler
 	block     *Block
