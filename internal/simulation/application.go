@@ -18,19 +18,25 @@ import (
 type payloadRegistry struct {
 	byEncoding map[string]*protocol.SealedPayload
 	byHash     map[common.Hash]*protocol.SealedPayload
+	// isChangeSize has the sizes of the payloads with a change. A shard shows no more of its payload than that.
+	isChangeSize map[int]bool
 }
 
 func newPayloadRegistry(network *protocol.Network) payloadRegistry {
 	genesis := network.GenesisPayload()
 	return payloadRegistry{
-		byEncoding: map[string]*protocol.SealedPayload{"": genesis},
-		byHash:     map[common.Hash]*protocol.SealedPayload{genesis.Hash: genesis},
+		byEncoding:   map[string]*protocol.SealedPayload{"": genesis},
+		byHash:       map[common.Hash]*protocol.SealedPayload{genesis.Hash: genesis},
+		isChangeSize: make(map[int]bool),
 	}
 }
 
 func (r payloadRegistry) addPayload(payload *protocol.SealedPayload) {
 	if r.byHash[payload.Hash] == nil {
 		r.byEncoding[string(payload.Encoding)], r.byHash[payload.Hash] = payload, payload
+	}
+	if payload.Change != nil {
+		r.isChangeSize[len(payload.Encoding)] = true
 	}
 }
 
@@ -45,6 +51,7 @@ type application struct {
 	path          transactionpath.Path
 	ordering      transactionpath.Ordering
 	isBuilding    bool
+	recoveries    recoveries
 	inboxes       map[inboxID]*inbox
 	chain         *mempooltest.Chain
 	executor      executor
@@ -82,6 +89,7 @@ func (p *process) startApplication(previous *process) {
 		p.executeUpTo(p.host.disk.getHeight())
 		p.path = p.newPath()
 	}
+	p.startRecoveryQueue()
 	if last := p.getLastDelivered(); p.network.IsEndedBy(last) {
 		p.runAfter(0, func(p *process) { p.finishExecution(last) })
 	}

@@ -132,7 +132,7 @@ func (r *scenarioRun) scheduleResend(next *request) {
 			entry := h.process
 			entry.runOnWorker(clientWorkers, func() {
 				r.chargeTransactions(1, requestTime)
-				_, _ = entry.path.SubmitTransaction(next.raw)
+				entry.runSubmission(next.Sender, func() { _, _ = entry.path.SubmitTransaction(next.raw) })
 			})
 		}
 		r.scheduleResend(next)
@@ -157,9 +157,11 @@ func (r *scenarioRun) sendRequest(next *request) {
 	next.entry = entry
 	entry.runOnWorker(clientWorkers, func() {
 		r.chargeTransactions(1, requestTime)
-		if next.entry == entry {
-			r.submitRequest(next)
-		}
+		entry.runSubmission(next.Sender, func() {
+			if next.entry == entry {
+				r.submitRequest(next)
+			}
+		})
 	})
 }
 
@@ -181,6 +183,10 @@ func (r *scenarioRun) submitRequest(next *request) {
 	record.EntryPendingCount, record.SenderPendingCount = len(entry.pending)*r.config.TransactionScale, r.clients.pendingCounts[next.Sender]
 	err := entry.acceptTransaction(&next.transaction)
 	switch {
+	case errors.Is(err, errQueued):
+		if isNew {
+			next.raw = nil
+		}
 	case err == nil && isNew:
 		r.workload.nonces[next.Sender] = max(r.workload.nonces[next.Sender], next.Nonce+1)
 		r.workload.submitted = append(r.workload.submitted, &next.transaction)

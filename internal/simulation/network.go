@@ -111,7 +111,7 @@ func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients
 		}
 		return
 	}
-	bulkBytes := s.config.PayloadScale * sender.countPayloadBytes(message)
+	bulkBytes := sender.countPayloadBytes(message)
 	if bulkBytes > 0 {
 		bulkBytes += len(encoding)
 	}
@@ -125,18 +125,30 @@ func (s *Simulation) sendMessage(from *host, message simplex.Message, recipients
 	}
 }
 
-func (e *epoch) countPayloadBytes(message simplex.Message) (byteCount int) {
+// countPayloadBytes returns what the payloads or the shard of message stand for on a link.
+func (p *process) countPayloadBytes(message simplex.Message) (byteCount int) {
+	var payloads [][]byte
 	switch message := message.(type) {
-	case *simplex.Proposal:
-		return len(message.Payload)
 	case *simplex.ProposalShard:
-		return int(message.Header.Payload.PayloadBytes)/e.network.ValidatorSet.WeakQuorum() + 1
+		payloadBytes := int(message.Header.Payload.PayloadBytes)
+		return p.getPayloadScale(payloadBytes) * (payloadBytes/p.codec.DataShardCount() + 1)
+	case *simplex.Proposal:
+		payloads = [][]byte{message.Payload}
 	case *simplex.Block:
-		return len(message.Payload)
+		payloads = [][]byte{message.Payload}
 	case *simplex.Segment:
-		for _, payload := range message.Payloads {
-			byteCount += len(payload)
-		}
+		payloads = message.Payloads
+	}
+	for _, payload := range payloads {
+		byteCount += p.getPayloadScale(len(payload)) * len(payload)
 	}
 	return byteCount
+}
+
+// getPayloadScale returns Config.PayloadScale, except for a payload with a change. That has no transactions, and so has its real size.
+func (s *Simulation) getPayloadScale(payloadBytes int) int {
+	if s.payloads.isChangeSize[payloadBytes] {
+		return 1
+	}
+	return s.config.PayloadScale
 }

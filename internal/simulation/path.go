@@ -33,8 +33,10 @@ func (p *process) newPath() transactionpath.Path {
 		GetNetworkHeight: func() protocol.Height { return h.process.networkHeight },
 	}, mempool.Environment{
 		Chain: p.chain, GetState: func(height protocol.Height) (mempool.State, error) { return p.chain.GetState(height), nil },
-		DecodeSubmitted: func(_ mempool.Client, raw []byte, _ int64) (*execution.Transaction, error) {
-			p.chargeTransactions(1, validationTime)
+		DecodeSubmitted: func(_ mempool.Client, raw []byte, tip int64) (*execution.Transaction, error) {
+			if err := h.process.runRecovery(tip); err != nil {
+				return nil, err
+			}
 			return p.ledger.DecodeTransaction(raw)
 		},
 		DecodeReceived: func(encodings [][]byte, hints []byte) []*execution.Transaction {

@@ -36,7 +36,7 @@ func (p *pacer) takeToken(now time.Time, hasBacklog bool) bool {
 	if hasBacklog {
 		p.backlogAt, limit = now, max(p.meanRate/2, p.minRate)
 	}
-	if p.tokenCount = min(p.tokenCount+limit*elapsed, limit*pacerBurst.Seconds()); p.tokenCount < 1 {
+	if p.tokenCount = min(p.tokenCount+limit*elapsed, max(limit*pacerBurst.Seconds(), 1)); p.tokenCount < 1 {
 		return false
 	}
 	p.tokenCount--

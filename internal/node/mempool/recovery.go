@@ -38,6 +38,23 @@ type Load interface {
 	FollowsOutage() bool
 }
 
+// RecoverySettings has the limits and the clock of a RecoveryQueue.
+type RecoverySettings struct {
+	WorkerCount, MaxLength int
+	// MinRate is the number of recoveries a second that continue in any backlog.
+	MinRate  float64
+	Now      func() time.Time
+	RunAfter func(delay time.Duration, call func())
+}
+
+// NewRecoverySettings returns those of a node, which recovers senders on at most half of coreCount.
+func NewRecoverySettings(coreCount int) RecoverySettings {
+	return RecoverySettings{
+		WorkerCount: max(coreCount/2, 1), MaxLength: maxQueuedRecoveries, MinRate: float64(minPacedRate * coreCount),
+		Now: time.Now, RunAfter: func(delay time.Duration, call func()) { time.AfterFunc(delay, call) },
+	}
+}
+
 // RecoveryQueue holds the submissions that wait for sender recovery, which is the first costly step of a transaction. It is
 // safe for concurrent use.
 //
@@ -46,10 +63,8 @@ type Load interface {
 // clients in turn. Tips are not yet known to be funded, so they do not count for a client with more than twice an equal share
 // of the queue. It refuses only the clients with the largest shares, and then the lowest tip of those.
 type RecoveryQueue struct {
-	decode func(raw []byte) (*execution.Transaction, error)
-	load   Load
-	// minRate is the usual one of pacer.
-	minRate float64
+	settings RecoverySettings
+	load     Load
 
 	mutex           sync.Mutex
 	freeWorkerCount int
@@ -69,77 +84,83 @@ type recovery struct {
 	tip      int64
 	sequence uint64
 	turn     turnEntry
-	// result gets nil for a worker, or the refusal. isComplete is then set.
+	// isComplete is set once complete has been called.
 	isComplete bool
-	result     chan error
+	complete   func(refusal error)
 }
 
 func compareRecoveries(a, b *recovery) int {
 	return cmp.Or(cmp.Compare(a.tip, b.tip), cmp.Compare(b.sequence, a.sequence))
 }
 
-// NewRecoveryQueue returns a queue that runs decode on at most half of coreCount.
-func NewRecoveryQueue(coreCount int, load Load, decode func(raw []byte) (*execution.Transaction, error)) *RecoveryQueue {
-	return &RecoveryQueue{
-		decode: decode, load: load, freeWorkerCount: max(coreCount/2, 1),
-		minRate: float64(minPacedRate * coreCount),
-	}
+// NewRecoveryQueue returns an empty queue.
+func NewRecoveryQueue(settings RecoverySettings, load Load) *RecoveryQueue {
+	return &RecoveryQueue{settings: settings, load: load, freeWorkerCount: settings.WorkerCount}
 }
 
-// DecodeSubmitted implements Environment.DecodeSubmitted.
-func (q *RecoveryQueue) DecodeSubmitted(client Client, raw []byte, tip int64) (*execution.Transaction, error) {
-	if waiter := q.enterQueue(client, tip); waiter != nil {
-		var err error
+// WrapDecoder returns an Environment.DecodeSubmitted that waits for a worker before it calls decode.
+func (q *RecoveryQueue) WrapDecoder(decode func(raw []byte) (*execution.Transaction, error)) func(Client, []byte, int64) (*execution.Transaction, error) {
+	return func(client Client, raw []byte, tip int64) (_ *execution.Transaction, err error) {
+		result := make(chan error, 1)
+		waiter := q.enterQueue(client, tip, func(refusal error) { result <- refusal })
 		select {
-		case err = <-waiter.result:
+		case err = <-result:
 		case <-client.Canceled:
 			q.cancelWaiter(waiter)
-			err = <-waiter.result
+			err = <-result
 		}
 		if err != nil {
 			return nil, err
 		}
+		defer q.ReleaseWorker()
+		return decode(raw)
 	}
-	defer q.releaseWorker()
-	return q.decode(raw)
+}
+
+// RequestWorker does not block. The queue calls complete once, under its mutex and perhaps at once. After a call without a
+// refusal, the caller must call ReleaseWorker.
+func (q *RecoveryQueue) RequestWorker(client Client, tip int64, complete func(refusal error)) {
+	q.enterQueue(client, tip, complete)
 }
 
 // enterQueue returns nil if the caller has got a worker at once.
-func (q *RecoveryQueue) enterQueue(client Client, tip int64) *recovery {
+func (q *RecoveryQueue) enterQueue(client Client, tip int64, complete func(refusal error)) *recovery {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.byTip) == 0 {
 		if q.acquireWorker() {
+			complete(nil)
 			return nil
 		}
-		q.busySince = time.Now()
+		q.busySince = q.settings.Now()
 	}
 	q.lastSequence++
-	waiter := &recovery{tip: tip, sequence: q.lastSequence, result: make(chan error, 1)}
+	waiter := &recovery{tip: tip, sequence: q.lastSequence, complete: complete}
 	waiter.turn = q.byTurn.addValue(client, waiter)
 	index, _ := slices.BinarySearchFunc(q.byTip, waiter, compareRecoveries)
 	q.byTip = slices.Insert(q.byTip, index, waiter)
 	// Refusing one more than arrives shortens the queue, but only as fast as the overload continues.
 	for range min(len(q.byTip)-q.computeCapacity(), 2) {
 		q.completeWaiter(q.byTip[slices.IndexFunc(q.byTip, func(other *recovery) bool { return other.turn.isAmongLargest() })], errRecoveryQueueFull)
-		q.refusedAt = time.Now()
+		q.refusedAt = q.settings.Now()
 	}
 	return waiter
 }
 
 // computeCapacity never limits the delay of a burst that finds the queue empty, or of a machine that only stalls.
 func (q *RecoveryQueue) computeCapacity() int {
-	if q.load.FollowsOutage() && time.Since(q.busySince) <= maxBurstDuration {
-		return maxQueuedRecoveries
+	busyTime := q.settings.Now().Sub(q.busySince)
+	if q.load.FollowsOutage() && busyTime <= maxBurstDuration {
+		return q.settings.MaxLength
 	}
 	maxDelay, isCongested := maxQueueAge, q.load.IsCongested()
 	if isCongested {
 		maxDelay = maxRecoveryDelay
 	}
-	if (isCongested || q.pacer.backlogAt.After(q.busySince)) && time.Since(q.busySince) > maxDelay {
-		return min(int(max(q.pacer.getRate()*maxDelay.Seconds(), q.pacer.minRate)), maxQueuedRecoveries)
+	if (isCongested || q.pacer.backlogAt.After(q.busySince)) && busyTime > maxDelay {
+		return min(int(max(q.pacer.getRate()*maxDelay.Seconds(), q.pacer.minRate)), q.settings.MaxLength)
 	}
-	return maxQueuedRecoveries
+	return q.settings.MaxLength
 }
 
 // acquireWorker schedules a poll if only the pacer keeps it from succeeding.
@@ -147,16 +168,17 @@ func (q *RecoveryQueue) acquireWorker() (isAcquired bool) {
 	if q.freeWorkerCount == 0 {
 		return false
 	}
-	if q.pacer.minRate = q.minRate; q.load.FollowsOutage() && time.Since(q.refusedAt) > maxBurstDuration {
+	now := q.settings.Now()
+	if q.pacer.minRate = q.settings.MinRate; q.load.FollowsOutage() && now.Sub(q.refusedAt) > maxBurstDuration {
 		q.pacer.minRate *= outageRateFactor
 	}
-	if q.pacer.takeToken(time.Now(), q.load.HasBacklog()) {
+	if q.pacer.takeToken(now, q.load.HasBacklog()) {
 		q.freeWorkerCount--
 		return true
 	}
 	if !q.isPollScheduled {
 		q.isPollScheduled = true
-		time.AfterFunc(backlogPollInterval, q.pollBacklog)
+		q.settings.RunAfter(backlogPollInterval, q.pollBacklog)
 	}
 	return false
 }
@@ -168,7 +190,8 @@ func (q *RecoveryQueue) pollBacklog() {
 	q.startWaiters()
 }
 
-func (q *RecoveryQueue) releaseWorker() {
+// ReleaseWorker follows a sender recovery.
+func (q *RecoveryQueue) ReleaseWorker() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.freeWorkerCount++
@@ -196,7 +219,7 @@ func (q *RecoveryQueue) selectWaiter() *recovery {
 func (q *RecoveryQueue) cancelWaiter(waiter *recovery) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if !waiter.isComplete {
+	if waiter != nil && !waiter.isComplete {
 		q.completeWaiter(waiter, errClientCanceled)
 	}
 }
@@ -206,5 +229,5 @@ func (q *RecoveryQueue) completeWaiter(waiter *recovery, result error) {
 	q.byTip = slices.Delete(q.byTip, index, index+1)
 	waiter.turn.removeValue()
 	waiter.isComplete = true
-	waiter.result <- result
+	waiter.complete(result)
 }

@@ -23,6 +23,7 @@ func (l *fakeLoad) FollowsOutage() bool { return l.followsOutage.Load() }
 // testQueue has one core. It must be used in a synctest bubble.
 type testQueue struct {
 	*RecoveryQueue
+	DecodeSubmitted func(Client, []byte, int64) (*execution.Transaction, error)
 	fakeLoad
 	clients     sync.WaitGroup
 	decodeCount atomic.Int64
@@ -32,7 +33,8 @@ type testQueue struct {
 func newTestQueue(isCongested bool, waitForResult func()) *testQueue {
 	q := new(testQueue)
 	q.isCongested.Store(isCongested)
-	q.RecoveryQueue = NewRecoveryQueue(1, &q.fakeLoad, func([]byte) (*execution.Transaction, error) {
+	q.RecoveryQueue = NewRecoveryQueue(NewRecoverySettings(1), &q.fakeLoad)
+	q.DecodeSubmitted = q.WrapDecoder(func([]byte) (*execution.Transaction, error) {
 		waitForResult()
 		q.decodeCount.Add(1)
 		return new(execution.Transaction), nil

@@ -46,12 +46,12 @@ type Service struct {
 // NewService returns a path with an empty pool. It opens channels, so it must precede mesh.Run.
 func NewService(config mempool.Config, mesh *p2p.Mesh, chain *execution.Chain, transactions *execution.TransactionCache) *Service {
 	s := &Service{tickRequests: make(chan struct{}, 1), peerCores: newCoreLimit()}
-	recoveries := mempool.NewRecoveryQueue(process.CountCores(), s, transactions.Decode)
+	recoveries := mempool.NewRecoveryQueue(mempool.NewRecoverySettings(process.CountCores()), s)
 	s.LeaderPool = New(config, mempool.Environment{
 		Chain:               chain,
 		GetState:            func(height protocol.Height) (mempool.State, error) { return chain.GetState(height) },
 		FindSpeculatedState: func(payloadHash common.Hash) (mempool.State, bool) { return chain.FindSpeculatedState(payloadHash) },
-		DecodeSubmitted:     recoveries.DecodeSubmitted,
+		DecodeSubmitted:     recoveries.WrapDecoder(transactions.Decode),
 		DecodeReceived:      transactions.DecodeBatch,
 		StartValidation:     func(job func()) { go s.peerCores.runCall(func() { s.runValidation(job) }) },
 		Send: func(id p2p.ChannelID, to quorum.ValidatorIndex, message []byte) {
