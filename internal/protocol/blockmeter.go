@@ -166,8 +166,7 @@ func (m *BlockMeter) AddPaid(list List, entry Entry) Charge {
 	if list == TurnList {
 		lead = m.initial.TipLead - charge.Cost
 	}
-	// The bound keeps a list that was empty for a long time from taking whole blocks when it returns.
-	maxLead := m.capacity.Window / 2
+	maxLead := m.capacity.GetMaxTipLead()
 	m.initial.TipLead = min(max(lead, -maxLead), maxLead)
 	return charge
 }

@@ -168,6 +168,9 @@ func (c *Capacity) CountWindowBlocks() Height {
 	return Height((c.Window + c.BlockInterval - 1) / c.BlockInterval)
 }
 
+// GetMaxTipLead bounds Balance.TipLead in both directions, so a list that was empty for a long time does not take whole blocks when it returns.
+func (c *Capacity) GetMaxTipLead() time.Duration { return c.Window / 2 }
+
 // GetAcknowledgedHeight returns a height that the proposer of header is taken to know the result of. Without
 // Rules.HasWindow payloads have no such field, and the result is one window below header.
 func (c *Capacity) GetAcknowledgedHeight(header *PayloadHeader) Height {

@@ -5,7 +5,7 @@ import "time"
 // A leader that validates transactions more slowly than the rates cannot fill its blocks, so it sets Payload.IsSaturated. Nobody can
 // verify that claim. It makes a block full, and so raises the base fee, only if the paid work of the recent blocks confirms it.
 const (
-	// MinLoadPercent is the share of the rates that a leader must sustain in an overload to keep its term. It exceeds
+	// MinLoadPercent is the share of the rates that a leader must sustain for its claims to be believed. It exceeds
 	// sustainedLoadPercent, so no leader omits a transaction for long at a constant base fee.
 	MinLoadPercent = 40
 	// executionTimePercent makes a validator whose execution is busy for two thirds of the time accept any throughput.

@@ -218,6 +218,35 @@ func newCostlyBurst(senderCount int, tip int64) pathCase {
 	}
 }
 
+// newCostlyTurns returns a backlog of transactions with 60 to 100% of the highest gas limit, and with four tips.
+func newCostlyTurns() scenario {
+	const duration = 20 * second
+	c := scenario{Machines: repeatMachine(4, 4, 1), TransactionScale: 8, Duration: duration}
+	for index, percent := range []int64{100, 60, 90, 80} {
+		work := simulation.CostliestWork.Total * percent / 100
+		c.Streams = append(c.Streams, stream{
+			Name: "wallets", To: duration, Rate: 2, SenderCount: 4, Tip: int64(4-index) * idleTip, Work: protocol.Work{Total: work, Serial: work}, Callee: uint64(1 + index),
+		})
+	}
+	return c
+}
+
+// newBusyKey returns one key that needs 30% of the budget, beside wallets that outbid it with five times the budget.
+func newBusyKey() pathCase {
+	const duration = 10 * second
+	rate := 0.3 * simulation.GetBudgetRate()
+	return pathCase{
+		scenario: scenario{Machines: repeatMachine(4, 8, 1), TransactionScale: 16, Duration: duration, Streams: []stream{
+			{Name: "key", To: duration, Rate: rate, SenderCount: 1, Tip: idleTip},
+			{Name: "wallets", From: second, To: duration, Rate: 22, SenderCount: 64, Tip: 10 * idleTip, Work: simulation.CostliestWork, Callee: 1},
+		}},
+		check: func(t testing.TB, result simulation.Result) {
+			window := result.MeasureWindow(4*second, duration, "key")
+			require.Greater(t, float64(window.ReceiptsPerSecond), 0.9*rate, "%s", window)
+		},
+	}
+}
+
 // newSerialCensorship requires that no censoring leader gains from the backlog of its predecessors.
 func newSerialCensorship() pathCase {
 	const duration, leaderCount, maxTermDuration = 11 * second, 6, 1700 * time.Millisecond
@@ -319,6 +348,9 @@ func listPathCases() map[string]pathCase {
 		"six leaders censor one sender at half of the capacity": newSerialCensorship(),
 		"costly wallets at the users' tip":                      newCostlyBurst(284, idleTip),
 		"one costly wallet at ten times the tip":                newCostlyBurst(1, 10*idleTip),
+		"costly transactions in both lists":                     {scenario: newCostlyTurns(), extraSeedCount: 2},
+		"busy key beside costly wallets":                        newBusyKey(),
+		"censorship beside a validator that is far behind":      {scenario: simulation.DrawScenario(934), minSeed: 934},
 		"liars flood the validation": {
 			scenario: editScenario(newMission(4*second, nil, newAttackers(4*second, simulation.FloodValidation)), func(c *scenario) {
 				c.Machines = slices.Repeat([]simulation.Machine{{CoreCount: 4, Speed: 1, ValidationWait: 200 * time.Microsecond}}, smallValidatorCount)
@@ -383,14 +415,14 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 leaders hang while bots outbid everyone": {scenario: hangingLeaders, check: requireP99("users", 0, 4*second)},
 		"5 leaders hang while bots outbid everyone, in another order": {
-			scenario: hangingLeaders, minSeed: 5, check: requireP99("users", 0, 4*second),
+			scenario: hangingLeaders, minSeed: 2, check: requireP99("users", 0, 4*second),
 		},
-		"5 leaders hang while bots outbid everyone, in two more orders": {
-			scenario: hangingLeaders, minSeed: 2, extraSeedCount: 1, check: requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload|p99 of users",
+		"5 leaders hang while bots outbid everyone, in three more orders": {
+			scenario: hangingLeaders, minSeed: 3, extraSeedCount: 2, check: requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload|p99 of users",
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
-		}), knownFailure: "property 5: in an overload", extraSeedCount: 1},
+		}), extraSeedCount: 1},
 		"6 stale acknowledgements": {
 			scenario: newMission(10*second, nil, newLiars(10*second, simulation.StaleAcknowledgements)), check: requireP99("users", 0, 4*second),
 		},

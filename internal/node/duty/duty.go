@@ -27,9 +27,8 @@ const (
 	maxPollInterval = 100 * time.Millisecond
 	// A leader acknowledges a block once it has executed it, and may be toleratedSlowdown times slower than this validator.
 	toleratedSlowdown = 2
-	// A throughput of sufficientLoadPercent of the rates is tolerated. So is one down to protocol.MinLoadPercent of the local cost whose
-	// execution takes 1/busyDivisor of this validator's time: another leader would not be much faster.
-	sufficientLoadPercent, busyDivisor = 66, 2
+	// sufficientLoadPercent is the share of the rates that excuses a late acknowledgement. No honest leader that sustains it is replaced.
+	sufficientLoadPercent = 50
 )
 
 // Backlog is the best pin or anchor that the block at SettledHeight lacks. The zero value means that there is none.
@@ -157,8 +156,8 @@ func (t *Tracker) FindOldestDuty(now time.Duration) consensus.Duty {
 // their work excuses the time that it takes at the lowest tolerated one, and none is saved for later.
 func (t *Tracker) excuseAcknowledgement(wait time.Duration) time.Duration {
 	totalCost, totalTime := t.config.Execution.GetExecutionTotals()
-	cost, executionTime := totalCost-t.totalCost, totalTime-t.totalTime
-	excuse := min(max(executionTime*busyDivisor, cost*100/sufficientLoadPercent), protocol.ComputeLocalCost(cost, executionTime)*100/protocol.MinLoadPercent)
+	// Machines that are slower than the rates expect less: another leader would not be much faster.
+	excuse := max((totalCost-t.totalCost)*100/sufficientLoadPercent, protocol.ComputeLocalCost(0, totalTime-t.totalTime)*100/protocol.MinLoadPercent)
 	t.totalCost, t.totalTime, t.excusedUntil = totalCost, totalTime, min(max(t.excusedUntil, t.runningTime-wait)+excuse, t.runningTime)
 	return min(t.runningTime-t.excusedUntil, wait-toleratedSlowdown*t.config.Execution.GetExecutionExcess())
 }

@@ -100,11 +100,10 @@ func TestThroughputExcusesALateAcknowledgement(t *testing.T) {
 		loadPercent, busyPercent time.Duration
 		isOverdue                bool
 	}{
-		"high load on an idle voter":   {70, 10, false},
-		"lowest load on a busy voter":  {protocol.MinLoadPercent, 50, false},
-		"lowest load on an idle voter": {protocol.MinLoadPercent, 35, true},
-		"lower load on a busy voter":   {protocol.MinLoadPercent * 3 / 4, 45, true},
-		"lower load on slow machines":  {protocol.MinLoadPercent * 3 / 4, 70, false},
+		"half of the rates on an idle voter": {50, 10, false},
+		"lower load on an idle voter":        {40, 35, true},
+		"lower load on a busy voter":         {30, 45, true},
+		"lower load on slow machines":        {30, 70, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, execution := newHarness(), new(fakeExecution)

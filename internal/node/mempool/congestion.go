@@ -19,6 +19,8 @@ const (
 	congestionMemory = time.Second
 	// overloadMemory is the chain time for which a refusal shows an overload. It covers the pauses in which a node's backlog builds up again.
 	overloadMemory = 3 * maxQueueAge
+	// A tip competes for the tip list if it is that of the best-paying 1/topTipDivisor of the recent work.
+	topTipDivisor = 3
 	// fullLoadRate is the number of transactions a second at which GetLoad is 1.
 	fullLoadRate = 12_000
 )
@@ -67,6 +69,8 @@ type congestion struct {
 	refusedTips map[int]int64
 	// isHeavy has each refused sender, and tells whether a block interval of its work waits.
 	isHeavy map[common.Address]bool
+	// isRefusing means that an executable submission causes one of those refusals. Only that shows an overload.
+	isRefusing bool
 	// isRepetition has the requests that would repeat or continue one that a heavy sender had refused since the last block.
 	isRepetition map[request]bool
 }
@@ -134,9 +138,10 @@ func (p *Pool) FollowsOutage() bool { return p.followsOutage.Load() }
 // updateRefusals follows each change of the head.
 func (p *Pool) updateRefusals() {
 	c, elapsed := &p.congestion, p.congestion.unappliedTime
-	isDraining := c.drain.closeInterval(p.local.weight, len(c.isHeavy) > 0)
+	isDraining := c.drain.closeInterval(p.local.weight, c.isRefusing)
 	p.followsOutage.Store(c.drain.recoveryTime > 0)
 	c.refusedTips, c.isHeavy, c.isRepetition, c.oldestAge, c.waitingCost, c.unappliedTime = nil, nil, nil, 0, backlogCost{}, 0
+	c.isRefusing = false
 	if p.isCongested.Store(c.hasFullBlock()); !p.IsCongested() || len(p.local.entries) == 0 {
 		return
 	}
@@ -145,13 +150,15 @@ func (p *Pool) updateRefusals() {
 	for _, a := range p.table.accounts {
 		if len(a.submissions) > 0 {
 			delayedTip = max(delayedTip, p.ageSubmissions(a, elapsed))
+			p.ageBlockedSubmissions(a, elapsed)
 		}
 	}
 	if isDraining || c.drain.isRecovering(p.local.weight, c.waitingCost, len(p.peers)) || c.overloadTime == 0 && !c.usesCapacity() {
 		clear(c.refusedTips)
 		clear(c.isHeavy)
+		c.isRefusing = false
 	}
-	if len(c.isHeavy) > 0 {
+	if c.isRefusing {
 		c.overloadTime = overloadMemory
 	}
 	// If higher tips wait too, they exceed what the tip list takes. The suggested tip then keeps rising just above them, and
@@ -174,7 +181,7 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 	tip, cost := chain.tip, p.estimateCost(chain.entry)
 	waitingCost, round := estimateWaitingCost(&chain, cost), computeRound(&chain, p.estimator.getUsage(a.address)+cost, cost)
 	var oldestAge time.Duration
-	for outbiddingTip := c.findTip(3); chain.entry != nil && !chain.isRestricted; chain.advance() {
+	for outbiddingTip := c.findTip(topTipDivisor); chain.entry != nil && !chain.isRestricted; chain.advance() {
 		if e := chain.entry; e.submission != nil {
 			if chain.tip <= outbiddingTip {
 				e.age += elapsed
@@ -192,10 +199,30 @@ func (p *Pool) ageSubmissions(a *account, elapsed time.Duration) (delayedTip int
 	if oldestAge >= maxQueueAge {
 		c.refusedTips[round] = max(c.refusedTips[round], tip)
 	}
-	if isHeavy := cost+waitingCost >= p.capacity.BlockInterval; oldestAge >= maxQueueAge || isHeavy && oldestAge >= p.getMaxHeavyAge() {
-		c.isHeavy[a.address] = isHeavy
-	}
+	c.isRefusing = p.refuseDelayedSender(a, oldestAge, cost+waitingCost) || c.isRefusing
 	return delayedTip
+}
+
+// ageBlockedSubmissions covers those that are not executable here, for example because a lower nonce is at another entry node. They say
+// nothing about other senders. But without an age, their own sender could add any number of them in an overload.
+func (p *Pool) ageBlockedSubmissions(a *account, elapsed time.Duration) {
+	var oldestAge, waitingCost time.Duration
+	for _, e := range a.submissions[a.submissions.findNonce(p.findUnrankedNonce(a)):] {
+		if !p.isOrdered(e) {
+			e.blockedAge += elapsed
+			oldestAge, waitingCost = max(oldestAge, e.blockedAge), waitingCost+p.estimateCost(e)
+		}
+	}
+	p.refuseDelayedSender(a, oldestAge, waitingCost)
+}
+
+// refuseDelayedSender starts the refusals of a sender whose submissions have waitingCost, if the oldest has waited too long.
+func (p *Pool) refuseDelayedSender(a *account, oldestAge, waitingCost time.Duration) (isRefused bool) {
+	isHeavy := waitingCost >= p.capacity.BlockInterval
+	if isRefused = oldestAge >= maxQueueAge || isHeavy && oldestAge >= p.getMaxHeavyAge(); isRefused {
+		p.congestion.isHeavy[a.address] = isHeavy || p.congestion.isHeavy[a.address]
+	}
+	return isRefused
 }
 
 // getMaxHeavyAge returns the age at which a heavy sender is refused. Ages follow the executed blocks, so they grow slowly on a node

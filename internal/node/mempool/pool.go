@@ -217,5 +217,5 @@ func (p *Pool) GetStatus() Status {
 	p.clientLocks.table.Lock()
 	defer p.clientLocks.table.Unlock()
 	localCount := len(p.local.entries)
-	return Status{SubmissionCount: localCount, PeerTransactionCount: len(p.table.entryByHash) - localCount, IsRefusing: len(p.congestion.isHeavy) > 0}
+	return Status{SubmissionCount: localCount, PeerTransactionCount: len(p.table.entryByHash) - localCount, IsRefusing: p.congestion.isRefusing}
 }

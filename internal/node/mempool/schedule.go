@@ -25,6 +25,9 @@ type Candidate struct {
 	usage time.Duration
 	// round is that of usage, plus at most one for the sender's waiting entries.
 	round int
+	// yieldsTurn means that the sender has had its first turn, and that its tip is enough for the tip list. It then follows the senders
+	// that have only the turn list.
+	yieldsTurn bool
 	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
 }
@@ -43,7 +46,7 @@ func estimateWaitingCost(chain *nonceChain, entryCost time.Duration) time.Durati
 	return time.Duration(len(chain.following)) * entryCost
 }
 
-// candidateHeap orders the tip list by tip, and the turn list by round. Ties go in order of arrival.
+// candidateHeap orders the tip list by tip, and the turn list by yieldsTurn and round. Ties go in order of arrival.
 type candidateHeap struct {
 	list       protocol.List
 	candidates []*Candidate
@@ -55,6 +58,9 @@ func (h *candidateHeap) Less(i, j int) bool {
 	a, b := h.candidates[i], h.candidates[j]
 	order := cmp.Compare(b.Tip, a.Tip)
 	if h.list == protocol.TurnList {
+		if a.yieldsTurn != b.yieldsTurn {
+			return b.yieldsTurn
+		}
 		order = cmp.Compare(a.round, b.round)
 	}
 	return order < 0 || order == 0 && a.chain.sequence < b.chain.sequence
@@ -118,6 +124,7 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 	cost := s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
 	c.usage += cost
 	c.round = computeRound(&c.chain, c.usage, cost)
+	c.yieldsTurn = c.round > 0 && c.Tip >= s.pool.congestion.findTip(topTipDivisor)
 	return true
 }
 

@@ -47,8 +47,8 @@ type Entry struct {
 
 	// submission is nil unless this node is the entry node.
 	submission *Submission
-	// age sums the full blocks in which the submission was executable and had to wait.
-	age time.Duration
+	// age sums the full blocks in which the submission was executable and had to wait, and blockedAge those in which it was not executable.
+	age, blockedAge time.Duration
 }
 
 // Nonce returns that of the transaction, without following its two pointers.

@@ -174,6 +174,11 @@ func TestLeaderAcknowledgesOnlyItsOwnExecutionIfBlocksAreFullOrItLags(t *testing
 	}
 	require.EqualValues(t, 6, selectLead(6))
 	require.Zero(t, selectLead(7))
+	node.commitTransactions(node.newTransaction(newSender, 1, blockInterval*6/10))
+	require.False(t, node.path.IsCongested())
+	require.Zero(t, selectLead(1), "after a block with room that used 60% of the rates")
+	node.commitTransactions()
+	require.EqualValues(t, 1, selectLead(1))
 	node.commitFullBlocks(time.Second, 1)
 	require.Zero(t, selectLead(1))
 }
@@ -282,6 +287,33 @@ func TestBusyKeyKeepsItsTurnsBesideWalletsWithFewCostlyTransactions(t *testing.T
 		keyWork += node.sumCosts(node.commitProposal(), 1)
 	}
 	require.GreaterOrEqual(t, keyWork, hostileCost*9/10, "the key gets as much as a wallet does")
+}
+
+func TestWalletsThatWinTheTipListLeaveTheTurnsToABusyKey(t *testing.T) {
+	const keyCost, hostileCost, blockCount = 2 * time.Millisecond, 50 * time.Millisecond, 20
+	node := newModelNode(t, 0)
+	node.teachCosts(hostileCost, keyCost)
+	node.forwardTransactions(1, slices.Concat(node.newTransactions(64, newSender, 9, hostileCost), node.newTransactions(600, 1, 1, keyCost))...)
+	var keyWork time.Duration
+	for range blockCount {
+		keyWork += node.sumCosts(node.commitProposal(), 1)
+	}
+	require.GreaterOrEqual(t, keyWork, blockCount*blockInterval*4/10)
+}
+
+func TestSenderBehindANonceGapIsRefusedInAnOverloadButShowsNone(t *testing.T) {
+	const botCost = 5 * time.Millisecond
+	node := newModelNode(t, 1)
+	node.teachCosts(botCost)
+	missing := node.newTransaction(1, 8, botCost)
+	for _, raw := range node.newTransactions(40, 1, 8, botCost) {
+		node.submitTransaction(raw)
+	}
+	node.commitFullBlocks(3*time.Second, 9)
+	node.requireRefusal(node.newTransaction(1, 8, botCost), mempool.ErrOverloaded)
+	require.False(t, node.path.GetStatus().IsRefusing)
+	node.submitTransaction(node.newTransaction(newSender, 0, botCost))
+	node.submitTransaction(missing)
 }
 
 // The backlog needs 4 s of full blocks, which is twice the age at which an overload is refused.

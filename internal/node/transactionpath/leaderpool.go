@@ -135,6 +135,7 @@ func (p *LeaderPool) updateLag() {
 		p.currentAt = now
 	}
 	p.isLagging.Store(now.Sub(p.currentAt) >= maxLagDuration)
+	p.monitor.ObserveLag(p.IsUnfitToLead())
 }
 
 // IsUnfitToLead reports whether this node stays so far behind the network that it cannot select transactions.
@@ -175,9 +176,14 @@ func (p *LeaderPool) GetExecutionExcess() time.Duration { return p.monitor.GetEx
 
 // selectAcknowledgement makes the window follow this leader's execution, which validation slows down. Otherwise the fastest
 // f+1 validators would set the pace, and the leader would fall behind in every overload of machines below the rates.
-// While blocks have room, a short lag withholds nothing.
+// That must start before blocks are full: a leader cannot retract an acknowledgement, so blocks would be empty until it had caught up.
+// Only a light load does not excuse a late acknowledgement, so a short lag then withholds nothing.
 func (p *LeaderPool) selectAcknowledgement(latest, executed protocol.CertifiedCheckpoint) protocol.CertifiedCheckpoint {
-	if !p.IsCongested() && !p.IsBehind(latest.Height) {
+	capacity, head := p.GetCapacity(), p.environment.Chain.Head().Load()
+	usage := head.GetUsage()
+	cost := protocol.ComputeLocalCost(capacity.ComputeCost(usage.Paid), head.ExecutionTime)
+	isLight := 100*cost < protocol.MinLoadPercent*capacity.ComputeDuration(usage.ElapsedMilliseconds)
+	if isLight && !p.IsCongested() && !p.IsBehind(latest.Height) {
 		return latest
 	}
 	return executed

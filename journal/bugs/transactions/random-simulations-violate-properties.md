@@ -21,7 +21,7 @@ The last column includes the changes to saturation and to the timeouts of the sa
 | 492, 747 | A leader that was slowed down sixfold filled the window, and nodes refused. | Such blocks start no refusal below a third of the rates, unless the node itself is busy. | `TestSlowLeaderCausesNoRefusalOnAnIdleMachine`, `TestBlocksThatReachALowLimitCauseRefusals` |
 | 86 | An entry node that was 8 s behind held back its submissions for an overload that had ended. | Such a node holds nothing back. | `TestNodeThatIsFarBehindHoldsBackNoSubmission` |
 
-Two first versions were wrong. An excuse from 40% of the rates on let a leader at half speed throttle a fast network, so it now needs a busy voter. The rule for slow leaders also stopped refusals under a low gas limit, which an end-to-end test found.
+Two first versions were wrong. An excuse from 40% of the rates on let a leader at half speed throttle a fast network, so it needs half of the rates, or a voter that is two thirds busy. For a while it needed two thirds of the rates beside idle voters, which was an exception to property 3. The rule for slow leaders also stopped refusals under a low gas limit, which an end-to-end test found.
 
 ## Open
 
@@ -40,7 +40,7 @@ Twelve of the 42 have a capacity below 40% of the rates. An independent model re
 
 | Attempt | Result |
 |---|---|
-| Running the real queue before sender recovery in the simulator | It is the node's defense against the first open cause, and raised those seeds from 60-84% to 83-90%. But the count of failing seeds did not fall, and the busiest user was refused beside bots in about half of the seeds of "5 bots outbid everyone": at its lowest rate the queue admits less than that node's users send. It was not kept, so the simulator still omits the queue. |
+| Running the real queue before sender recovery in the simulator | It is the node's defense against the first open cause, and raised those seeds from 60-84% to 83-90%. But the count of failing seeds did not fall, and the busiest user was refused beside bots in about half of the seeds of "5 bots outbid everyone": at its lowest rate the queue admits less than that node's users send. It was not kept then. It is now, because nodes do refuse that user, and a simulation without the queue blamed the leader for work that it never does. |
 | Refusing heavy senders at 300 ms on every node | The busiest user was refused in 9 of 12 seeds with hanging leaders, and the throughput beside bots fell by 5%. |
 | Keeping simulated clients away from a node that is 5 s behind | The reviewer reverted it: a real validator accepts sends up to 20 s behind, so the model had become more lenient. |
 | Counting a node's execution lag in the ages | No gain |
@@ -50,4 +50,4 @@ Twelve of the 42 have a capacity below 40% of the rates. An independent model re
 
 That prototype also showed that the queue refused clients with a few waiting transactions before the bots, and gave the bots its whole half by tip. Both are fixed: `TestBotsCauseNoRefusalOfClientsWithAFewWaitingTransactions` and `TestManySingleRequestsDoNotMakeASmallClientOneOfTheLargest`.
 
-**Cost.** A lying leader can delay its acknowledgements for longer while its blocks keep the tolerated throughput. Seeds 58 and 63, and two orders of hanging leaders beside bots, are cases that are expected to fail.
+**Cost.** A lying leader can delay its acknowledgements for longer while its blocks keep the tolerated throughput. Seeds 58 and 63, and three orders of hanging leaders beside bots, are cases that are expected to fail.

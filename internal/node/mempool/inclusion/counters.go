@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -19,12 +20,18 @@ const (
 	// excusePercent weights the work that pays at least the tip, so that 40% of it excuses a leader. An honest one gives it 50%.
 	// Without that margin the order counter of a sender just below the tip list would be a random walk.
 	excusePercent = 150
+	// maxOverdraft bounds what one transaction adds to the order counter. An honest leader's turn list may start one of any cost, so that
+	// must not reach the deadline.
+	maxOverdraft = leadership.InclusionDeadline - relayLeadTime - tickInterval
 )
 
 // counters measure how long a leader has omitted one transaction. Neither falls below zero.
 type counters struct {
 	// idle grows in blocks that had room, and order in full blocks with too much work that paid a lower tip.
 	idle, order time.Duration
+	// unexcusedLead is the part of blockFacts.tipLead that lower tips have built up during the wait. Execution owes the turn list the
+	// rest whatever the leader proposes, so that work does not count.
+	unexcusedLead time.Duration
 }
 
 func (c *counters) getWait() time.Duration { return c.idle + c.order }
@@ -36,15 +43,19 @@ func (c *counters) addBlock(block *blockFacts, transaction *execution.Transactio
 		return
 	}
 	c.idle = max(c.idle-block.duration/fullBlockDivisor, 0)
-	lowerWork, totalWork := block.sumWorkBelow(tip)
-	excess := lowerWork - (totalWork-lowerWork)*excusePercent/100
-	c.order = max(c.order+time.Duration(float64(excess)/block.orderDivisor), 0)
+	lowerWork, otherWork := block.splitWork(tip)
+	excusedLead := max(block.parentTipLead-c.unexcusedLead, 0)
+	repaidWork := min(excusedLead, max(block.parentTipLead-block.tipLead, 0))
+	order := c.order + time.Duration(float64(lowerWork-repaidWork-otherWork*excusePercent/100)/block.orderDivisor)
+	c.order, c.unexcusedLead = max(order, 0), max(block.tipLead-(excusedLead-repaidWork)+min(order, 0), 0)
 }
 
 // tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.
 type tipLevel struct {
 	tip            int64
 	cumulativeWork time.Duration
+	// boundedWork counts no transaction above maxOverdraft, or above the lead that execution makes up for.
+	boundedWork time.Duration
 }
 
 // blockFacts is what the duty rule reads from an executed block.
@@ -57,6 +68,8 @@ type blockFacts struct {
 	acknowledgedHeight  protocol.Height
 	observedAt          time.Time
 	cost, executionTime time.Duration
+	// tipLead is protocol.Balance.TipLead if that is positive, and parentTipLead is that of the parent.
+	tipLead, parentTipLead time.Duration
 	// gasRoom and byteRoom are what the block left of the limits. Under low limits, a block that is not full can lack room for a large transaction.
 	gasRoom  uint64
 	byteRoom int
@@ -64,12 +77,13 @@ type blockFacts struct {
 	levels []tipLevel
 }
 
-func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, isFull bool, now time.Time) *blockFacts {
+func newBlockFacts(parent, block *execution.Block, capacity *protocol.Capacity, isFull bool, now time.Time) *blockFacts {
 	usage := block.GetUsage()
 	facts := &blockFacts{
 		isFull: isFull, isSaturated: isFull && usage.IsSaturated, duration: capacity.ComputeDuration(usage.ElapsedMilliseconds),
 		acknowledgedHeight: capacity.GetAcknowledgedHeight(&block.Payload), observedAt: now,
 		cost: capacity.ComputeCost(usage.Paid), executionTime: block.ExecutionTime,
+		tipLead: max(block.GetBalance().TipLead, 0), parentTipLead: max(parent.GetBalance().TipLead, 0),
 	}
 	facts.gasRoom, facts.byteRoom = usage.GasLimit-usage.GasUsed, int(capacity.Limits.TransactionBytes)
 	for _, transaction := range block.Transactions() {
@@ -79,22 +93,24 @@ func newBlockFacts(block *execution.Block, capacity *protocol.Capacity, isFull b
 		return facts
 	}
 	for _, entry := range execution.SummarizeBlock(capacity, block).Entries {
-		facts.levels = append(facts.levels, tipLevel{entry.Tip, entry.Cost})
+		facts.levels = append(facts.levels, tipLevel{entry.Tip, entry.Cost, min(entry.Cost, maxOverdraft, capacity.GetMaxTipLead())})
 	}
 	slices.SortFunc(facts.levels, func(a, b tipLevel) int { return cmp.Compare(a.tip, b.tip) })
 	for index := 1; index < len(facts.levels); index++ {
 		facts.levels[index].cumulativeWork += facts.levels[index-1].cumulativeWork
+		facts.levels[index].boundedWork += facts.levels[index-1].boundedWork
 	}
 	return facts
 }
 
-func (b *blockFacts) sumWorkBelow(tip int64) (lowerWork, totalWork time.Duration) {
+// splitWork returns the bounded work that paid less than tip, and all work that paid at least tip.
+func (b *blockFacts) splitWork(tip int64) (lowerWork, otherWork time.Duration) {
 	lowerCount, _ := slices.BinarySearchFunc(b.levels, tip, func(level tipLevel, tip int64) int { return cmp.Compare(level.tip, tip) })
-	if lowerCount > 0 {
-		lowerWork = b.levels[lowerCount-1].cumulativeWork
-	}
 	if len(b.levels) > 0 {
-		totalWork = b.levels[len(b.levels)-1].cumulativeWork
+		otherWork = b.levels[len(b.levels)-1].cumulativeWork
 	}
-	return lowerWork, totalWork
+	if lowerCount > 0 {
+		lowerWork, otherWork = b.levels[lowerCount-1].boundedWork, otherWork-b.levels[lowerCount-1].cumulativeWork
+	}
+	return lowerWork, otherWork
 }

@@ -111,9 +111,14 @@ func (h *harness) runTick() {
 
 // executeBlock adds a block without a Tick.
 func (h *harness) executeBlock(transactions ...[]byte) {
+	h.executeLists(protocol.TransactionLists{transactions})
+}
+
+func (h *harness) executeLists(lists protocol.TransactionLists) {
 	h.now = h.now.Add(blockInterval)
 	payload := h.last.NewChild(h.last.Timestamp + protocol.Timestamp(blockInterval.Milliseconds()))
-	payload.RulesVersion, payload.Transactions, payload.IsSaturated = protocol.CurrentRulesVersion, transactions, h.isSaturated
+	payload.RulesVersion, payload.IsSaturated = protocol.CurrentRulesVersion, h.isSaturated
+	payload.SetLists(lists)
 	payload.AcknowledgedHeight = max(payload.AcknowledgedHeight, payload.Height-min(payload.Height, h.acknowledgementLag))
 	h.last = payload.Seal()
 	h.ObservePayload(h.last)

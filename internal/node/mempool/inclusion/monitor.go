@@ -52,9 +52,9 @@ type Monitor struct {
 	pool        Pool
 
 	// proposedHeight is that of the latest payload that this validator has built, verified or stored.
-	proposedHeight, lateCount atomic.Uint64
-	wait, executionExcess     atomic.Int64
-	hasLeaderChanged          atomic.Bool
+	proposedHeight, lateCount   atomic.Uint64
+	wait, executionExcess       atomic.Int64
+	hasLeaderChanged, isLagging atomic.Bool
 
 	mutex    sync.Mutex
 	config   mempool.Config
@@ -102,6 +102,9 @@ func (m *Monitor) ObservePayload(payload *protocol.SealedPayload) {
 
 // ObserveLeaderChange records that the result of mempool.Config.NextLeaders has changed. It does not block.
 func (m *Monitor) ObserveLeaderChange() { m.hasLeaderChanged.Store(true) }
+
+// ObserveLag takes whether this validator's execution stays too far behind to count the leader's blocks. It does not block.
+func (m *Monitor) ObserveLag(isLagging bool) { m.isLagging.Store(isLagging) }
 
 // GetWait returns the longest wait under the current leader, of this validator or adopted from reports. It does not block.
 func (m *Monitor) GetWait() time.Duration {
@@ -206,7 +209,7 @@ func (m *Monitor) followChain(now time.Time) error {
 				return fmt.Errorf("read block %d: %w", height, err)
 			}
 		}
-		facts := newBlockFacts(block, m.capacity, m.saturation.AddBlock(m.capacity, block), now)
+		facts := newBlockFacts(m.head, block, m.capacity, m.saturation.AddBlock(m.capacity, block), now)
 		m.recentBlocks = append(m.recentBlocks[max(len(m.recentBlocks)-maxRecentBlocks+1, 0):], facts)
 		facts.orderDivisor = m.measureWindow().computeOrderDivisor(facts)
 		m.witnessed.addBlock(block, facts, m.pool.IsRestricted(m.head.Height()), now)

@@ -14,6 +14,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/node/mempool/mempooltest"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
+	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
@@ -86,6 +87,46 @@ func TestOnlyPaidWorkWithAtLeastTheTipExcusesALeader(t *testing.T) {
 			require.Equal(t, test.isExcused, h.GetWait() <= leadership.InclusionDeadline, "wait %s", h.GetWait())
 		})
 	}
+}
+
+// addCostlyBlocks executes one transaction in list, and then empty blocks until the budget has room for another.
+func (h *harness) addCostlyBlocks(list protocol.List, tip int64, cost time.Duration) (longestWait time.Duration) {
+	var lists protocol.TransactionLists
+	lists[list] = [][]byte{h.ledger.NewTransaction(spec{Sender: h.allocateSender(), Tip: tip, Work: protocol.Work{Total: h.capacity.ComputeWork(cost).Total}})}
+	for isFirst := true; isFirst || h.chain.Head().Load().GetWorkReport().Remaining.Total <= -h.capacity.ComputeWork(blockInterval).Total; isFirst = false {
+		h.executeLists(lists)
+		h.runTick()
+		lists, longestWait = protocol.TransactionLists{}, max(longestWait, h.GetWait())
+	}
+	return longestWait
+}
+
+// The leader is honest: both lists always have entries, and it takes the one that execution would.
+func TestNoOrderThatExecutionImposesReachesTheDeadline(t *testing.T) {
+	for _, maxCost := range []time.Duration{280 * time.Millisecond, 550 * time.Millisecond} {
+		h, random := newHarness(t), rand.New(rand.NewPCG(1, 1))
+		h.acknowledgementLag = 1
+		h.addFullBlocks(1, ordinaryTip)
+		h.declareLate(spec{})
+		for step := range 100 {
+			list, tip := protocol.TipList, int64(ordinaryTip)
+			if h.chain.Head().Load().GetBalance().TipLead > 0 {
+				list, tip = protocol.TurnList, 0
+			}
+			cost := blockInterval + time.Duration(random.Int64N(int64(maxCost-blockInterval)))
+			require.LessOrEqual(t, h.addCostlyBlocks(list, tip, cost), leadership.InclusionDeadline, "step %d with costs up to %s", step, maxCost)
+			h.witnessed.senders[0].transactions[0].declaredAt = h.now
+		}
+	}
+}
+
+func TestLeadOfLowerTipsExcusesNoTurns(t *testing.T) {
+	h := newHarness(t)
+	h.declareLate(spec{})
+	h.addEmptyBlocks(relayLeadBlocks - 1)
+	h.addFullBlocks(1, 0)
+	require.LessOrEqual(t, h.GetWait(), leadership.InclusionDeadline)
+	require.Greater(t, h.addCostlyBlocks(protocol.TurnList, 0, 2*blockInterval), leadership.InclusionDeadline)
 }
 
 func TestBlockWithoutRoomForALargeTransactionIsFullForIt(t *testing.T) {
@@ -295,6 +336,17 @@ func TestWaitIsAdoptedOnlyFromMoreThanTheFaultyValidators(t *testing.T) {
 	}
 	require.Equal(t, time.Hour, h.GetWait())
 	require.ErrorIs(t, h.ReceiveMessage(origin, mempool.KindWaitReport, [][]byte{{1}}, nil), errkind.ErrInvalid)
+}
+
+func TestLaggingValidatorAdoptsAWaitWithoutTheMargin(t *testing.T) {
+	h := newHarness(t)
+	h.ObserveLag(true)
+	for index := range h.config.Network.ValidatorSet.WeakQuorum() {
+		require.Zero(t, h.GetWait())
+		report := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint16(nil, 0), uint64(time.Hour))
+		require.NoError(t, h.ReceiveMessage(quorum.ValidatorIndex(2+index), mempool.KindWaitReport, [][]byte{report}, nil))
+	}
+	require.Equal(t, time.Hour, h.GetWait())
 }
 
 func TestUnpaidTransactionsExhaustOnlyTheBudgetOfTheirOrigin(t *testing.T) {

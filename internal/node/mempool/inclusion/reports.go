@@ -75,6 +75,9 @@ func (m *Monitor) computeAdoptedWait(now time.Time) time.Duration {
 		}
 	}
 	requiredCount := CountRequiredReports(m.config.Network.ValidatorSet)
+	if m.isLagging.Load() { // It cannot add its own report, which the margin may need.
+		requiredCount = m.config.Network.ValidatorSet.WeakQuorum()
+	}
 	if len(waits) < requiredCount {
 		return 0
 	}

@@ -1,0 +1,17 @@
+# Costly transactions in the turn list replaced honest leaders
+
+**Found by** two independent model testers on four real validators, and by random seed 355 of the simulation. A backlog of valid transactions of up to 223 ms ended 3 to 6 terms a minute, with the cause `transaction`. Release 0.2.0 has the bug too.
+
+**Cause.** The order counter reaches its deadline after 350 ms of lower tips. But execution gives the turn list up to 300 ms for earlier work in the tip list, and then one more transaction of any cost. The counter's floor of zero had discarded the credit for that earlier work. At lower rates, one transaction alone exceeds the deadline.
+
+**Fix.** Work that repays the tip list's lead does not count, unless lower tips built that lead during the wait. One transaction with a lower tip counts as at most 300 ms, and at most the lead that execution makes up for. So no order that execution imposes reaches the deadline.
+
+| Rejected | Reason |
+|---|---|
+| A longer deadline | Every costly liar would keep its term for two more transactions. |
+| Ignoring all work that repays a lead | A liar would need the omitted tip on a fifth of the work, instead of two fifths. |
+| A counter that falls to minus the lead | It would also excuse lower tips in the tip list. |
+
+**Cost.** A liar that first builds a lead, and then uses the turn list, gains 300 ms once for each transaction. At rates so low that a transaction exceeds 300 ms, it needs the omitted tip on less than 40% of the work, as an honest leader does there.
+
+**Tests.** `TestNoOrderThatExecutionImposesReachesTheDeadline`, `TestLeadOfLowerTipsExcusesNoTurns` and the simulated case "costly transactions in both lists".
