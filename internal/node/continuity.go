@@ -55,7 +55,7 @@ func (v *validator) wireQuarantine(e *epoch) (err error) {
 	return err
 }
 
-// findRestore returns nil unless `pinchain recover` has permitted the validator to vote in e.
+// findRestore returns nil unless `pinchain recover` has permitted the validator to vote in e, or in an earlier epoch after e began.
 func (e *epoch) findRestore() *epochs.Restore {
 	if e.isFollower() || e.quarantine.GetRecord() == nil {
 		return nil

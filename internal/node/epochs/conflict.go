@@ -33,8 +33,20 @@ type conflict struct {
 	err error
 }
 
-// listOfferedEpochs returns first, and the epochs that follow it up to the first invalid one of laterEnds.
-func listOfferedEpochs(first *protocol.Network, laterEnds []*protocol.EpochEnd) []*protocol.Network {
+// offer is the state of one call of appendEndsFrom.
+type offer struct {
+	// isUntrusted is set while the source may have kept its disk through a restore, and nothing else confirms its last epoch.
+	isUntrusted bool
+	claims      survey
+	// epochs is the last result of listEpochs, so each end is verified there only once.
+	epochs []*protocol.Network
+}
+
+// listEpochs returns first, and the epochs that follow it up to the first invalid one of laterEnds.
+func (o *offer) listEpochs(first *protocol.Network, laterEnds []*protocol.EpochEnd) []*protocol.Network {
+	if index := slices.IndexFunc(o.epochs, func(epoch *protocol.Network) bool { return epoch.PreviousEnd == first.PreviousEnd }); index >= 0 {
+		return o.epochs[index:]
+	}
 	epochs := []*protocol.Network{first}
 	for _, end := range laterEnds {
 		next, err := epochs[len(epochs)-1].VerifyEnd(end)
@@ -43,6 +55,7 @@ func listOfferedEpochs(first *protocol.Network, laterEnds []*protocol.EpochEnd) 
 		}
 		epochs = append(epochs, next)
 	}
+	o.epochs = epochs
 	return epochs
 }
 
@@ -64,13 +77,14 @@ func (s *Service) awaitsFirstBlockAfterRestore() bool {
 // isDiscardedByRestore covers the time before the first block after a restore, in which no end contradicts the log. If the last
 // offered epoch has no quorum without the participants, it continues only from the backup of a validator that takes part in the restore.
 // That is a participant, which then supplies the ends, or a validator that those ends have added, moved or given a new key.
-func (s *Service) isDiscardedByRestore(next *protocol.Network, laterEnds []*protocol.EpochEnd) bool {
-	if !s.awaitsFirstBlockAfterRestore() || s.config.Finalized.Load().Hash == next.GetParentPayload().Hash {
+func (s *Service) isDiscardedByRestore(current *offer, next *protocol.Network, laterEnds []*protocol.EpochEnd) bool {
+	if !current.isUntrusted || !s.awaitsFirstBlockAfterRestore() || s.config.Finalized.Load().Hash == next.GetParentPayload().Hash {
 		return false
 	}
-	epochs := listOfferedEpochs(next, laterEnds)
+	epochs := current.listEpochs(next, laterEnds)
 	last := epochs[len(epochs)-1]
-	return intersectsEveryQuorum(s.config.Network, s.listParticipants(), last) && !s.hasRunningValidator(last)
+	current.isUntrusted = intersectsEveryQuorum(s.config.Network, s.listParticipants(), last) && !s.hasRunningValidator(last)
+	return current.isUntrusted
 }
 
 // hasRunningValidator asks the validators of an offered epoch at their signed addresses, except those that the operator has named as absent.

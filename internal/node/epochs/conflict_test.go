@@ -100,6 +100,25 @@ func TestEndBeforeTheFirstBlockAfterARestoreNeedsARestoredSource(t *testing.T) {
 	}
 }
 
+// The first end arrives from a newer backup while the offer of both is on its way.
+func TestKnownEndDoesNotVouchForTheLaterEndsOfAnOffer(t *testing.T) {
+	first, unreachable := protocoltest.NewFixture(t, 4), reserveAddresses(t, 4)
+	second := first.EndEpoch(t, 5, first.Keys)
+	third := second.EndEpoch(t, 9, first.Keys, setAddresses(unreachable))
+	restored := newService(t, first.Network, nil, first.Keys[0], 0, unreachable, setRestored)
+	require.NoError(t, restored.appendEnds(second.Network.PreviousEnd))
+	_, err := restored.servePublic(protocol.MustEncodeRLP(&publicRequest{Ends: listPreviousEnds(second, third)}))
+	require.ErrorIs(t, err, errDiscardedEnd)
+}
+
+func setAddresses(addresses []string) func(*protocol.NetworkChange) {
+	return func(change *protocol.NetworkChange) {
+		for index, address := range addresses {
+			change.Validators[index].Address = address
+		}
+	}
+}
+
 // The holder of the end listens at an address that only the change names.
 func TestRestoredValidatorAdoptsTheNewerBackupOfAnAddedOrMovedValidator(t *testing.T) {
 	const moved, added = 3, 4
@@ -124,11 +143,7 @@ func TestRestoredValidatorAdoptsTheNewerBackupOfAnAddedOrMovedValidator(t *testi
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			addresses := reserveAddresses(t, 5)
-			next := first.EndEpoch(t, 5, protocoltest.DeriveKeys(0, 5), func(change *protocol.NetworkChange) {
-				for index, address := range addresses {
-					change.Validators[index].Address = address
-				}
-			})
+			next := first.EndEpoch(t, 5, protocoltest.DeriveKeys(0, 5), setAddresses(addresses))
 			ends := listPreviousEnds(next)
 			startPublicService(t, newService(t, first.Network, ends, next.Keys[test.holder], test.holder, addresses, test.editHolder))
 			restored := newService(t, first.Network, nil, first.Keys[0], 0, reserveAddresses(t, 4), setRestored, func(config *Config) {

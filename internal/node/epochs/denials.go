@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -150,13 +149,6 @@ func listValidators(network *protocol.Network) (indexes []quorum.ValidatorIndex)
 	return indexes
 }
 
-// offer is the state of one call of appendEndsFrom.
-type offer struct {
-	claims survey
-	// epochs starts with the one after the last end that needed a survey, so the surveys verify each later end only once.
-	epochs []*protocol.Network
-}
-
 // denial has ends that were denied at surveyTime.
 type denial struct {
 	conflict
@@ -175,15 +167,11 @@ func (s *Service) isDiscardedByDenial(current *offer, next *protocol.Network, la
 	if _, isCurrent := s.config.GetProgress(); isCurrent || s.config.Restore != nil || s.config.Finalized.Load().Hash == next.GetParentPayload().Hash {
 		return false
 	}
-	if index := slices.IndexFunc(current.epochs, func(epoch *protocol.Network) bool { return epoch.PreviousEnd == next.PreviousEnd }); index >= 0 {
-		current.epochs = current.epochs[index:]
-	} else {
-		current.epochs = listOfferedEpochs(next, laterEnds)
-	}
-	if !s.isDenied(current.claims, current.epochs) {
+	epochs := current.listEpochs(next, laterEnds)
+	if !s.isDenied(current.claims, epochs) {
 		return false
 	}
-	s.lastDenial.Store(&denial{conflict{epochs: current.epochs}, time.Now()})
-	s.denialWarnings.Do(func() { s.warnOfDiscardedChange(current.epochs) })
+	s.lastDenial.Store(&denial{conflict{epochs: epochs}, time.Now()})
+	s.denialWarnings.Do(func() { s.warnOfDiscardedChange(epochs) })
 	return true
 }

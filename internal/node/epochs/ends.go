@@ -58,7 +58,7 @@ func (s *Service) appendEnds(ends ...*protocol.EpochEnd) error { return s.append
 
 // appendEndsFrom is appendEnds for any source. An outsider may have kept its disk through a restore.
 func (s *Service) appendEndsFrom(isOutsider bool, ends []*protocol.EpochEnd) error {
-	current := &offer{claims: make(survey)}
+	current := &offer{isUntrusted: isOutsider, claims: make(survey)}
 	for index, end := range ends {
 		if s.conflict.Load().containsEnds(ends[index:]) {
 			return errConflictingEnd
@@ -66,22 +66,19 @@ func (s *Service) appendEndsFrom(isOutsider bool, ends []*protocol.EpochEnd) err
 		if s.isRecentlyDenied(ends[index:]) {
 			return errDiscardedEnd
 		}
-		storeEnd := func(next *protocol.Network) error {
-			return s.storeEnd(current, next, ends[index+1:], isOutsider && index == 0)
-		}
-		if err := s.config.Network.Epochs.Append(end, storeEnd); err != nil {
+		if err := s.config.Network.Epochs.Append(end, func(next *protocol.Network) error { return s.storeEnd(current, next, ends[index+1:]) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) storeEnd(current *offer, next *protocol.Network, laterEnds []*protocol.EpochEnd, isFromOutsider bool) error {
+func (s *Service) storeEnd(current *offer, next *protocol.Network, laterEnds []*protocol.EpochEnd) error {
 	if err := CheckLog(next, s.config.Finalized.Load()); err != nil {
-		s.conflict.Store(&conflict{listOfferedEpochs(next, laterEnds), err})
+		s.conflict.Store(&conflict{current.listEpochs(next, laterEnds), err})
 		return errConflictingEnd
 	}
-	if isFromOutsider && s.isDiscardedByRestore(next, laterEnds) || s.isDiscardedByDenial(current, next, laterEnds) {
+	if s.isDiscardedByRestore(current, next, laterEnds) || s.isDiscardedByDenial(current, next, laterEnds) {
 		return errDiscardedEnd
 	}
 	err := s.config.Store.WriteEnd(next)

@@ -50,7 +50,7 @@ type Config struct {
 	GetProgress func() (height protocol.Height, isCurrent bool)
 	// IsQuorumAhead reports whether q other validators have executed a block that this node lacks.
 	IsQuorumAhead func() bool
-	// Restore is nil unless this validator has had that permission in this epoch.
+	// Restore is nil unless this validator has had that permission since this epoch began.
 	Restore *Restore
 	// RetainedBlocks is the number of recent blocks that the node keeps, or 0 for all.
 	RetainedBlocks uint64

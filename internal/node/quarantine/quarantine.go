@@ -36,12 +36,26 @@ const (
 	maxReplyBytes  = 64
 )
 
-// Record lists the validators in quarantine. It has no effect in another epoch, where their certificates are invalid.
+// Record lists the validators in quarantine. It has no effect in an epoch that begins after Time, where their certificates are invalid.
 type Record struct {
 	Epoch quorum.Epoch
 	Peers []quorum.ValidatorIndex
 	// Time is that of the command.
 	Time protocol.Timestamp `rlp:"optional"`
+}
+
+// moveToEpoch returns r for the later epoch of network, into which another validator's newer backup has led this node.
+func (r Record) moveToEpoch(network *protocol.Network) Record {
+	moved, earlier := Record{Epoch: network.Epoch(), Time: r.Time}, network.Epochs.List()[r.Epoch].Validators
+	for index, validator := range network.Validators {
+		hasSameKey := func(peer quorum.ValidatorIndex) bool {
+			return int(peer) < len(earlier) && slices.Equal(earlier[peer].IdentityKey, validator.IdentityKey)
+		}
+		if slices.ContainsFunc(r.Peers, hasSameKey) {
+			moved.Peers = append(moved.Peers, quorum.ValidatorIndex(index))
+		}
+	}
+	return moved
 }
 
 // LocateFile returns the file of the Record in dataDirectory.
@@ -90,6 +104,12 @@ func Open(config Config) (*Service, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		// The text alone is kept, because a repair of the derived data would not help.
 		return nil, fmt.Errorf("%s; repeat `pinchain recover resume-from-backup --absent`, or delete the file if every validator has returned", err.Error())
+	}
+	if err == nil && record.Epoch < config.Network.Epoch() && config.Network.GetParentPayload().Timestamp < record.Time {
+		record = record.moveToEpoch(config.Network)
+		if err := config.File.Write(record); err != nil {
+			return nil, err
+		}
 	}
 	if err == nil && record.Epoch == config.Network.Epoch() {
 		s.record = &record
