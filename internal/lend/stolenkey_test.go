@@ -256,6 +256,36 @@ func TestStolenFeedCannotHoldThePriceBesideOneOtherFeed(t *testing.T) {
 	f.requireRevert("DisputedPrice")(f.borrowTokens(1))
 }
 
+func TestStolenFeedCannotUseTheLastReportOfADeadFeed(t *testing.T) {
+	for name, prices := range map[string][]int64{"it holds the price": {26_000, 50_000}, "it restores the price": {26_000, 26_000, 50_000}, "after a rise": {58_000, 58_000, 50_000}} {
+		t.Run(name, func(t *testing.T) {
+			f := newRolesFixture(t)
+			honest, thief, dead := f.feeds[0], f.feeds[1], f.feeds[2]
+			f.AdvanceTime(2 * time.Minute)
+			f.reportPrice(prices[0], honest)
+			for _, price := range prices[1:] {
+				f.reportPrice(price, thief)
+			}
+			f.requireRevert("DisputedPrice")(f.borrowTokens(1))
+			f.requireRevert("DisputedPrice")(f.seizeDeposit())
+
+			// With a third feed that runs, the same reports are those of a thief and two honest feeds.
+			f.reportPrice(50_000, dead)
+			f.reportPrice(prices[0], honest)
+			f.requireSuccess(f.borrowTokens(1))
+		})
+	}
+}
+
+func TestLastReportOfADeadFeedDisputesNoLaterPrice(t *testing.T) {
+	f := newRolesFixture(t)
+	f.AdvanceTime(2 * time.Minute)
+	f.reportPrice(35_000, f.feeds[:2]...)
+	f.AdvanceTime(5 * time.Minute)
+	f.reportPrice(34_900, f.feeds[0])
+	f.requireSuccess(f.seizeDeposit())
+}
+
 func TestSoleFeedsPriceAndFeeRateEndWithItsRole(t *testing.T) {
 	for name, isRenounced := range map[string]bool{"revoked": false, "renounced": true} {
 		t.Run(name, func(t *testing.T) {

@@ -18,6 +18,10 @@ abstract contract LendPrices is LendTimelock {
     uint256 private constant PRICE_PERIOD = 1 hours;
     uint256 private constant APPROVAL_PERIOD = 1 hours;
     uint256 private constant MAX_FEEDERS = 15;
+    /// @dev A report contradicts a price if the lower of the two is below this share of the higher.
+    uint256 private constant MIN_AGREEMENT_BPS = 9500;
+    /// @dev A report outvotes a contradicting one that is at most this much newer.
+    uint256 private constant CONFIRMATION_PERIOD = 1 minutes;
 
     event MaxPriceChangeUpdated(uint16 maxChangeBps);
     event PriceQuorumUpdated(uint8 quorum);
@@ -178,8 +182,9 @@ abstract contract LendPrices is LendTimelock {
     function _applyMedianPrice() private returns (bool hasQuorum) {
         (uint256 lower, uint256 upper, uint48 reportedAt) = _findMiddleReports(_priceReports);
         if (lower == 0) return false;
-        bool isDisputed = lower * BPS_SCALE < upper * _parameters.liquidationThresholdBps;
-        _applyBoundedPrice(PriceReport(uint96(_clamp(_price, lower, upper)), reportedAt), address(0), isDisputed);
+        uint256 price = _clamp(_price, lower, upper);
+        bool isDisputed = lower * BPS_SCALE < upper * _parameters.liquidationThresholdBps || !_isConfirmed(price);
+        _applyBoundedPrice(PriceReport(uint96(price), reportedAt), address(0), isDisputed);
         return true;
     }
 
@@ -258,6 +263,23 @@ abstract contract LendPrices is LendTimelock {
         lower = prices[feederCount - freshCount + (freshCount - 1) / 2];
         upper = prices[feederCount - freshCount + freshCount / 2];
         reportedAt = uint48(times[feederCount - quorum]);
+    }
+
+    /// @dev Whether a quorum has agreed with `price` since shortly before the last report that contradicts it. The last report of
+    /// a feeder that has stopped stays fresh, and would otherwise give one stolen key the majority for the earlier price.
+    function _isConfirmed(uint256 price) private view returns (bool) {
+        uint256 feederCount = _feeders.length();
+        uint256[] memory agreementTimes = new uint256[](feederCount);
+        uint256 contradictedAt;
+        for (uint256 index; index < feederCount; ++index) {
+            PriceReport storage report = _priceReports[_feeders.at(index)];
+            if (!_isFresh(report)) continue;
+            bool agrees = Math.min(price, report.price) * BPS_SCALE >= Math.max(price, report.price) * MIN_AGREEMENT_BPS;
+            if (agrees) agreementTimes[index] = report.reportedAt;
+            else contradictedAt = Math.max(contradictedAt, report.reportedAt);
+        }
+        Arrays.sort(agreementTimes);
+        return agreementTimes[feederCount - Math.max(1, _priceQuorum)] + CONFIRMATION_PERIOD >= contradictedAt;
     }
 
     function _isFresh(PriceReport storage report) private view returns (bool) {

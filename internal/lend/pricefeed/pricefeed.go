@@ -23,7 +23,8 @@ const (
 	maxPriceSpread = 0.02
 	// maxDivergenceTime is the time for which the contract's price may differ from the sources', while the other feeds report.
 	maxDivergenceTime = time.Minute
-	// disputeHeartbeat replaces the heartbeat while the contract's price is disputed, because new reports can end that.
+	// disputeHeartbeat replaces the heartbeat while the contract's price is disputed, because new reports can end that. It also
+	// does while that price differs from the sources', because they can start a dispute.
 	disputeHeartbeat = 15 * time.Second
 )
 
@@ -123,7 +124,7 @@ func (f *Feed) updatePrice(ctx context.Context) error {
 		return fmt.Errorf("read the price: %w", err)
 	}
 	isReplaced := f.contractPrice != f.answeredPrice && isDeviating(price, f.contractPrice, f.Deviation)
-	isDue := time.Since(f.reportTime) >= f.Heartbeat || (f.isDisputed && time.Since(f.reportTime) >= disputeHeartbeat)
+	isDue := time.Since(f.reportTime) >= f.Heartbeat || ((f.isDisputed || !f.divergenceTime.IsZero()) && time.Since(f.reportTime) >= disputeHeartbeat)
 	if !isReplaced && !isDue && !isDeviating(price, f.reportedPrice, f.Deviation) {
 		return nil
 	}

@@ -159,6 +159,9 @@ func TestForeignPriceIsAnsweredOnceAndBecomesAProblem(t *testing.T) {
 	feed.divergenceTime = feed.divergenceTime.Add(-2 * maxDivergenceTime)
 	require.Equal(t, []string{"the contract's price differs from that of the sources: too few feeds agree"}, runRounds())
 	require.Equal(t, 3, feed.reportCount)
+	feed.reportTime = feed.reportTime.Add(-disputeHeartbeat)
+	runRounds()
+	require.Equal(t, 4, feed.reportCount, "an outvoted price is repeated")
 }
 
 func TestFeeRateIsRepeatedAtTheHeartbeatAndADisputeIsAProblem(t *testing.T) {
