@@ -261,7 +261,9 @@ func TestStolenFeedCannotUseTheLastReportOfADeadFeed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newRolesFixture(t)
 			honest, thief, dead := f.feeds[0], f.feeds[1], f.feeds[2]
-			f.AdvanceTime(2 * time.Minute)
+			if prices[1] != prices[0] { // A report that a quorum has outvoted stops counting at once.
+				f.AdvanceTime(2 * time.Minute)
+			}
 			f.reportPrice(prices[0], honest)
 			for _, price := range prices[1:] {
 				f.reportPrice(price, thief)

@@ -183,9 +183,31 @@ abstract contract LendPrices is LendTimelock {
         (uint256 lower, uint256 upper, uint48 reportedAt) = _findMiddleReports(_priceReports);
         if (lower == 0) return false;
         uint256 price = _clamp(_price, lower, upper);
-        bool isDisputed = lower * BPS_SCALE < upper * _parameters.liquidationThresholdBps || !_isConfirmed(price);
+        bool isDisputed = lower * BPS_SCALE < upper * _parameters.liquidationThresholdBps || !_confirmPrice(price);
         _applyBoundedPrice(PriceReport(uint96(price), reportedAt), address(0), isDisputed);
         return true;
+    }
+
+    /// @dev The last report of a feeder that has stopped stays fresh, and could give one stolen key the majority for an earlier
+    /// price. So this deletes each contradicting report after which a quorum has agreed with `price`.
+    /// @return isConfirmed Whether a quorum has agreed since shortly before the last contradicting report.
+    function _confirmPrice(uint256 price) private returns (bool isConfirmed) {
+        uint256 feederCount = _feeders.length();
+        uint256[] memory agreementTimes = new uint256[](feederCount);
+        for (uint256 index; index < feederCount; ++index) {
+            PriceReport storage report = _priceReports[_feeders.at(index)];
+            if (_isFresh(report) && _isAgreeing(report.price, price)) agreementTimes[index] = report.reportedAt;
+        }
+        Arrays.sort(agreementTimes);
+        uint256 agreedAt = agreementTimes[feederCount - _priceQuorum];
+        isConfirmed = true;
+        for (uint256 index; index < feederCount; ++index) {
+            address feeder = _feeders.at(index);
+            PriceReport storage report = _priceReports[feeder];
+            if (!_isFresh(report) || _isAgreeing(report.price, price)) continue;
+            if (report.reportedAt < agreedAt) delete _priceReports[feeder];
+            else if (report.reportedAt > agreedAt + CONFIRMATION_PERIOD) isConfirmed = false;
+        }
     }
 
     /// @dev It does not revert for a change beyond the bound, because that would also undo the dispute.
@@ -265,23 +287,6 @@ abstract contract LendPrices is LendTimelock {
         reportedAt = uint48(times[feederCount - quorum]);
     }
 
-    /// @dev Whether a quorum has agreed with `price` since shortly before the last report that contradicts it. The last report of
-    /// a feeder that has stopped stays fresh, and would otherwise give one stolen key the majority for the earlier price.
-    function _isConfirmed(uint256 price) private view returns (bool) {
-        uint256 feederCount = _feeders.length();
-        uint256[] memory agreementTimes = new uint256[](feederCount);
-        uint256 contradictedAt;
-        for (uint256 index; index < feederCount; ++index) {
-            PriceReport storage report = _priceReports[_feeders.at(index)];
-            if (!_isFresh(report)) continue;
-            bool agrees = Math.min(price, report.price) * BPS_SCALE >= Math.max(price, report.price) * MIN_AGREEMENT_BPS;
-            if (agrees) agreementTimes[index] = report.reportedAt;
-            else contradictedAt = Math.max(contradictedAt, report.reportedAt);
-        }
-        Arrays.sort(agreementTimes);
-        return agreementTimes[feederCount - Math.max(1, _priceQuorum)] + CONFIRMATION_PERIOD >= contradictedAt;
-    }
-
     function _isFresh(PriceReport storage report) private view returns (bool) {
         return report.price != 0 && block.timestamp - report.reportedAt <= _parameters.maxPriceAge;
     }
@@ -299,6 +304,10 @@ abstract contract LendPrices is LendTimelock {
         }
         if (price * BPS_SCALE < highest * _minPriceRatioBps) return highest;
         return lowest * BPS_SCALE < price * _minPriceRatioBps ? lowest : 0;
+    }
+
+    function _isAgreeing(uint256 first, uint256 second) private pure returns (bool) {
+        return Math.min(first, second) * BPS_SCALE >= Math.max(first, second) * MIN_AGREEMENT_BPS;
     }
 
     function _clamp(uint256 value, uint256 lower, uint256 upper) private pure returns (uint256) {
