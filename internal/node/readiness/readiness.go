@@ -37,7 +37,7 @@ type Heights struct {
 	Finalized, Executed protocol.Height
 	// Certified is the last block whose hash f+1 validators confirm. It is 0 after a start.
 	Certified protocol.Height
-	// An honest validator has executed Network, and q validators have executed Quorum. Both start at 0.
+	// An honest validator has executed Network, and q validators have executed Quorum. They may still be storing those blocks. Both start at 0.
 	Network, Quorum protocol.Height
 }
 

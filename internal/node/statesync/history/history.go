@@ -49,6 +49,7 @@ type Checkpoints interface {
 	FetchHighestCertificate(context.Context, gaps.Range) (protocol.CertifiedCheckpoint, error)
 	CertifyAncestor(protocol.Height) (protocol.CertifiedCheckpoint, quorum.Epoch, error)
 	ListUnprovableBlocks() gaps.Set
+	GetVotedHeight() protocol.Height
 }
 
 // Readiness is the part of readiness.Monitor that catching up needs.

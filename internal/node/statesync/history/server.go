@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
@@ -25,6 +26,8 @@ const (
 	maxHistoryItems = 256
 	// maxHistoryDelay bounds the wait for the upload limits. It is below the timeout of a request.
 	maxHistoryDelay = 20 * time.Second
+	// maxStoreWait bounds the wait for a block that this node has voted for and is storing. A slower disk leaves it to other peers.
+	maxStoreWait = 250 * time.Millisecond
 )
 
 // getMaxHistoryReplyBytes fits a reply whose last item is a block that spends all its gas on log data.
@@ -60,12 +63,15 @@ type server struct {
 	peerHistoryLimiters []*rate.Limiter
 	// historyMutex makes one reply of history at a time wait for the shared limiters, and be read.
 	historyMutex sync.Mutex
+	// storeWait is maxStoreWait, except in tests.
+	storeWait time.Duration
 }
 
 func newServer(config *Config) *server {
 	bytesPerSecond := rate.Limit(config.ServeMiBPerSecond) * (1 << 20)
 	s := &server{
 		config:         config,
+		storeWait:      maxStoreWait,
 		uploadLimiter:  rate.NewLimiter(bytesPerSecond, targetReplyBytes),
 		historyLimiter: rate.NewLimiter(bytesPerSecond/historyRateDivisor, targetReplyBytes),
 	}
@@ -86,6 +92,7 @@ func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]by
 	if s.peerHistoryLimiters[from].Wait(ctx) != nil {
 		return nil, errkind.Unavailablef("peer %d has used its upload limit for history", from)
 	}
+	s.waitForVotedBlock(ctx, request.Heights.Last)
 	s.historyMutex.Lock()
 	defer s.historyMutex.Unlock()
 	if s.historyLimiter.Wait(ctx) != nil || s.uploadLimiter.Wait(ctx) != nil {
@@ -102,6 +109,15 @@ func (s *server) serveHistory(from quorum.ValidatorIndex, encoding []byte) ([]by
 	chargeBytes(s.historyLimiter, cost)
 	chargeBytes(s.uploadLimiter, len(reply))
 	return reply, nil
+}
+
+// waitForVotedBlock lets a peer fetch a block as soon as it has its certificate, which can precede the end of every signer's writes.
+func (s *server) waitForVotedBlock(ctx context.Context, height protocol.Height) {
+	if height <= s.config.Checkpoints.GetVotedHeight() {
+		ctx, cancel := context.WithTimeout(ctx, s.storeWait)
+		defer cancel()
+		_, _ = s.config.Chain.Head().WaitUntil(ctx, func(head *execution.Block) bool { return head.Height() >= height }) // The read reports a missing block.
+	}
 }
 
 // chargeBytes takes byteCount tokens without waiting, which may leave limiter in debt.

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/types"
@@ -80,4 +81,35 @@ func TestUnexecutedBlocksComeOnlyFromAPeerThatTellsTheTruth(t *testing.T) {
 		require.Len(t, blocks, 2)
 		require.Equal(t, []any{last.Hash(), last.ParentHash(), types.ReceiptStatusSuccessful}, []any{blocks[0].Hash(), blocks[1].Hash(), blocks[0].Receipts[0].Status})
 	}
+}
+
+// earlyVoter has voted for the block after its head, and begins to store that block once a request has asked for its vote.
+type earlyVoter struct {
+	Checkpoints
+	storeBlock func()
+}
+
+func (v earlyVoter) GetVotedHeight() protocol.Height {
+	defer v.storeBlock()
+	return v.Checkpoints.GetVotedHeight() + 1
+}
+
+func TestBlockIsServedOnceItsEarlyVoterHasStoredIt(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t)
+	h.ExtendSource(1)
+	server := h.servers[0].server
+	request := protocol.MustEncodeRLP(historyRequest{kindBlock, gaps.Range{First: 1, Last: 2}})
+	_, err := server.serveHistory(3, request)
+	require.ErrorIs(t, err, errkind.ErrUnavailable, "without a vote")
+
+	var storing sync.WaitGroup
+	server.storeWait = waitTimeout
+	server.config.Checkpoints = earlyVoter{server.config.Checkpoints, func() { storing.Go(func() { h.ExtendSource(1) }) }}
+	reply, err := server.serveHistory(3, request)
+	storing.Wait()
+	require.NoError(t, err)
+	items, err := server.readHistoryItems(historyRequest{kindBlock, gaps.Range{First: 1, Last: 2}})
+	require.NoError(t, err)
+	require.Equal(t, protocol.MustEncodeRLP(items), reply)
 }

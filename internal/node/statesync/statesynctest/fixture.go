@@ -71,6 +71,9 @@ func NewTracker(own, network *execution.Chain, payloads *payloadlog.Log) Tracker
 	return Tracker{own, network, payloads}
 }
 
+// GetVotedHeight returns the height of the own head.
+func (f Tracker) GetVotedHeight() protocol.Height { return f.own.Head().Load().Height() }
+
 // GetHeights returns the heads of the stores.
 func (f Tracker) GetHeights() readiness.Heights {
 	return readiness.Heights{Finalized: f.payloads.Last().Load().Height, Executed: f.own.Head().Load().Height(), Network: f.network.Head().Load().Height()}
