@@ -3,12 +3,14 @@ package custodian
 import (
 	"context"
 	"fmt"
+	"sort"
 	"time"
 
 	"github.com/btcsuite/btcd/btcutil/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"github.com/pinchain/pinchain/internal/bitcoin"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers"
 )
 
 // The nodes list only unspent outputs, so a search misses a deposit that was stolen before the custodian knew its account.
@@ -55,7 +57,7 @@ func (c *custodian) advanceHistoryScan(ctx context.Context, s session) error {
 		*scan = historyScan{HasAllAccounts: true, NextHeight: c.Network.External.Pin().Height + 1}
 	}
 	for startTime := time.Now(); scan.NextHeight != 0 && time.Since(startTime) < c.searchTime; {
-		if scan.NextHeight > s.tip.Height() {
+		if c.skipPrunedBlocks(s); scan.NextHeight > s.tip.Height() {
 			scan.NextHeight = 0
 			break
 		}
@@ -69,6 +71,20 @@ func (c *custodian) advanceHistoryScan(ctx context.Context, s session) error {
 		}
 	}
 	return nil
+}
+
+// skipPrunedBlocks moves the pass to the first block that a peer serves. A peer that is not connected may serve any.
+func (c *custodian) skipPrunedBlocks(s session) {
+	scan := &c.state.History
+	firstHeight, servedHeight := scan.NextHeight, s.tip.Height()+1
+	for peer := range peers.ID(c.Chain.CountPeers()) {
+		status := c.Chain.GetStatus(peer)
+		prunedCount := sort.Search(int(servedHeight-firstHeight), func(offset int) bool { return status.ServesBlock(firstHeight+bitcoin.Height(offset), s.tip) })
+		servedHeight = firstHeight + bitcoin.Height(prunedCount)
+	}
+	if scan.NextHeight = servedHeight; servedHeight > firstHeight {
+		c.logWarning("pruned history", "every external peer is pruned, so an earlier theft from a new account is not reported", "first_scanned_height", servedHeight)
+	}
 }
 
 func (c *custodian) recordMissedDeposits(height bitcoin.Height, block *btcutil.Block) {

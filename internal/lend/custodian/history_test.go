@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
+	"github.com/pinchain/pinchain/internal/bitcoin/peers/peerstest"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 )
@@ -95,6 +96,22 @@ func TestHistoryScanClaimsAnOldDepositDuringAFlood(t *testing.T) {
 	f.custodian.maxSearchBatchCount = 0
 	f.runRounds()
 	f.requireState(lend.DepositCredited, outpoint)
+}
+
+func TestHistoryScanReadsWhatAPrunedPeerServesAndIsNoProblem(t *testing.T) {
+	f := newFixture(t)
+	f.MineBlocks(wire.NodeNetworkLimitedBlockThreshold)
+	_, outpoint := f.mineDeposit(f.operator, coin, 1)
+	f.MineBlocks(1, buildTheft(outpoint))
+	f.runRounds()
+	f.chain.Peer.SetBehavior(peerstest.Behavior{IsPruned: true})
+	f.chain.Peer.CloseSockets()
+	require.Eventually(t, func() bool { return f.chain.GetStatus(0).IsPruned }, time.Minute, time.Millisecond)
+	f.registerOperator()
+	f.MineBlocks(1) // The test peer serves only its best chain, so that must be longer than the scanned one.
+	f.runRounds()
+	require.NotContains(t, f.custodian.status.failures, historyTask)
+	require.Contains(t, f.listProblemNames(0), "stolen deposits")
 }
 
 func TestPositionIsAuditedInTheFirstRoundAfterThePinReachesItsTheft(t *testing.T) {

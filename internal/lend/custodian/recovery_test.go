@@ -19,6 +19,7 @@ import (
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/anchorscript"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // renewAnnouncements runs the rounds in which the custodian gives up on old announcements, and makes the new ones superfinal.
@@ -328,10 +329,13 @@ func TestResumptionWaitsForAnUnreachableNodeOnlyForTheSuperfinalDepth(t *testing
 			if hasLateAnchor {
 				f.mineAnchor(late)
 			}
+			requireResumption := func(t testing.TB) { require.NotZero(t, f.custodian.tracker.TrustedBlock) }
 			if f.runRounds(); hasLateAnchor {
+				// Giving up both safeguards would admit a second history, so a fix needs other evidence.
 				require.ErrorContains(t, f.custodian.status.failures["resolve anchors"].lastErr, "pausing has not confirmed")
+				knownbug.ExpectFailure(t, "Should not be zero", requireResumption)
 			} else {
-				require.NotZero(t, f.custodian.tracker.TrustedBlock)
+				requireResumption(t)
 			}
 		})
 	}

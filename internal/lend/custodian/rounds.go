@@ -18,6 +18,7 @@ const roundTimeSlice = 5 * time.Second
 
 const (
 	announcementTask = "announce payouts"
+	historyTask      = "scan earlier blocks for new accounts"
 	registrationTask = "list registered accounts"
 )
 
@@ -128,7 +129,7 @@ func (r *round) listSteps(ctx context.Context) []func() {
 			r.runTask(ctx, registrationTask, taskTimeout, r.listRegistrations)
 			r.runTask(ctx, "search for earlier deposits", taskTimeout, r.searchDeposits)
 			r.runTask(ctx, "search for the fee wallet's coins", taskTimeout, r.searchFeeWallet)
-			r.runTask(ctx, "scan earlier blocks for new accounts", taskTimeout, r.scanHistory)
+			r.runTask(ctx, historyTask, taskTimeout, r.scanHistory)
 		}),
 		newStep("record block hashes", func(ctx context.Context, s session) error { return r.tracker.RecordBlockHashes(ctx, s.url, s.node) }),
 		newStep("read the contract", r.readContractStatus),

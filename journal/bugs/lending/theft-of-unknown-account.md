@@ -15,6 +15,6 @@
 
 **Elsewhere.** The same pass finds an old deposit whose search a flood of registrations delays without end. It also finds a theft between the pin and the tip, which a search missed.
 
-**Cost.** While accounts keep arriving, the pass takes an eleventh of the custodian's time, and its Bitcoin node must keep those blocks. Its duration was not measured with full blocks. Credited accounts cost a verified read only if one of them is not registered.
+**Cost.** While accounts keep arriving, the pass takes an eleventh of the custodian's time, and a stranger can keep it running with registrations. The first version failed the health check for ever beside a pruned Bitcoin node, as a reviewer noticed; it now skips the blocks that no peer serves. Its duration was not measured with full blocks. Credited accounts cost a verified read only if one of them is not registered.
 
-**Tests.** `TestTheftIsReportedAlthoughItsAccountWasUnknownAtThatTime`, `TestOutputOfAnUnregisteredBorrowerIsWatchedAndIsClaimedAfterItsRegistration`, `TestHistoryScanClaimsAnOldDepositDuringAFlood`. The tests of the searches pause the pass, or it would find their deposits for them.
+**Tests.** `TestTheftIsReportedAlthoughItsAccountWasUnknownAtThatTime`, `TestOutputOfAnUnregisteredBorrowerIsWatchedAndIsClaimedAfterItsRegistration`, `TestHistoryScanClaimsAnOldDepositDuringAFlood`, `TestHistoryScanReadsWhatAPrunedPeerServesAndIsNoProblem`. The tests of the searches pause the pass, or it would find their deposits for them.
