@@ -130,12 +130,6 @@ func (m memberNode) SuggestGasTipCap(ctx context.Context) (*big.Int, error) {
 	})
 }
 
-func (m memberNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
-	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]types.Log, error) {
-		return c.FilterLogs(ctx, query)
-	})
-}
-
 func (m memberNode) BlockReceipts(ctx context.Context, block rpc.BlockNumberOrHash) ([]*types.Receipt, error) {
 	return callMember(ctx, m, func(ctx context.Context, c *client.Client) ([]*types.Receipt, error) {
 		return c.BlockReceipts(ctx, block)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -19,6 +20,8 @@ const (
 	readerCount = 4
 	// defaultSweepPageCount pages hold 1,024 positions.
 	defaultSweepPageCount = 32
+	// defaultEventTimeout is about the time in which a large book is read. Anyone can emit events faster than they are read.
+	defaultEventTimeout = 15 * time.Second
 )
 
 type deposit struct {
@@ -60,26 +63,49 @@ type book struct {
 	isLoaded bool
 	// sweepIndex is the next position of the sweep, which reads sweepPageCount pages in each step.
 	sweepIndex, sweepPageCount int
+	eventTimeout               time.Duration
 }
 
 func newBook(reader *lend.Reader) *book {
 	return &book{
-		reader: reader, sweepPageCount: defaultSweepPageCount,
+		reader: reader, sweepPageCount: defaultSweepPageCount, eventTimeout: defaultEventTimeout,
 		loanByAccount: make(map[common.Address]*loan), staleAccounts: make(map[common.Address]bool), evictionChecks: make(map[common.Address]evictionCheck),
 	}
 }
 
-// updateLoans brings b to the latest block, which is at least minHeight. It reads all positions at first, and if the node has pruned
-// the logs that b lacks. It keeps its progress on failure.
+// updateLoans brings b to the latest block, which is at least minHeight. It reads all positions at first, and if it cannot
+// follow the events. It keeps its progress on failure.
 func (b *book) updateLoans(ctx context.Context, minHeight uint64) error {
+	if err := b.followEvents(ctx, minHeight); err != nil {
+		return err
+	}
+	if !b.isLoaded {
+		for !b.isLoaded {
+			var err error
+			if b.isLoaded, err = b.advanceSweep(ctx); err != nil {
+				return err
+			}
+		}
+		// The pages are from different blocks. If these events are lost too, the pages serve until the next call.
+		if err := b.followEvents(ctx, minHeight); err != nil {
+			return err
+		}
+	}
+	return b.readStaleAccounts(ctx)
+}
+
+// followEvents clears isLoaded if the node has pruned the events that b lacks, or if they take longer than eventTimeout.
+func (b *book) followEvents(ctx context.Context, minHeight uint64) error {
 	// b.height is not part of the minimum, because one node could have made it unreachable.
 	height, err := b.reader.WaitForHeight(ctx, minHeight)
 	if err != nil {
 		return err
 	}
 	if b.isLoaded {
-		err = b.reader.VisitPositionChanges(ctx, b.height+1, height, b.applyChange)
-		if client.IsPruned(err) {
+		eventCtx, cancel := context.WithTimeout(ctx, b.eventTimeout)
+		defer cancel()
+		err = b.reader.VisitPositionChanges(eventCtx, b.height+1, height, b.applyChange)
+		if client.IsPruned(err) || (err != nil && eventCtx.Err() != nil) {
 			b.isLoaded, b.sweepIndex = false, 0
 		} else if err != nil {
 			return err
@@ -88,15 +114,7 @@ func (b *book) updateLoans(ctx context.Context, minHeight uint64) error {
 	if b.isLoaded || b.sweepIndex == 0 {
 		b.height = height
 	}
-	if b.isLoaded {
-		return b.readStaleAccounts(ctx)
-	}
-	for !b.isLoaded {
-		if b.isLoaded, err = b.advanceSweep(ctx); err != nil {
-			return err
-		}
-	}
-	return b.updateLoans(ctx, minHeight) // The pages are from different blocks.
+	return nil
 }
 
 func (b *book) applyChange(change lend.PositionChange) {

@@ -1,6 +1,10 @@
 package liquidator
 
-import "github.com/pinchain/pinchain/internal/lend"
+import (
+	"time"
+
+	"github.com/pinchain/pinchain/internal/lend"
+)
 
 // ShortenSweep must precede the first round. It returns the number of positions that each later round reads.
 func (l *Liquidator) ShortenSweep() int {
@@ -11,3 +15,6 @@ func (l *Liquidator) ShortenSweep() int {
 
 // ExpireHead makes the last new block older than maxHeadAge.
 func (l *Liquidator) ExpireHead() { l.headTime = l.headTime.Add(-2 * maxHeadAge) }
+
+// ShortenEventTimeout must follow the first round.
+func (l *Liquidator) ShortenEventTimeout() { l.book.eventTimeout = time.Millisecond }

@@ -27,6 +27,8 @@ type poolNode struct {
 	// beforeTransaction, if set, may replace each transaction.
 	beforeTransaction func(*types.Transaction) *types.Transaction
 	omitsLogs         bool
+	// hasEndlessLogs makes each read of logs last until its context ends.
+	hasEndlessLogs bool
 }
 
 func (n *poolNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
@@ -46,6 +48,10 @@ func (n *poolNode) SendTransactionVerified(ctx context.Context, transaction *typ
 }
 
 func (n *poolNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	if n.hasEndlessLogs {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if n.omitsLogs {
 		return nil, nil
 	}

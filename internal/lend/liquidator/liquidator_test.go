@@ -192,6 +192,17 @@ func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
 	f.requireDepositCounts(0)
 }
 
+func TestFloodOfEventsCausesAReadOfTheWholeBook(t *testing.T) {
+	f := newFixture(t)
+	f.fundLiquidator(100_000)
+	f.runHealthyRound()
+	f.liquidator.ShortenEventTimeout()
+	f.hasEndlessLogs = true
+	f.openLoan(0, 30_000, coin)
+	f.setPrice(35_000)
+	f.runHealthyRound(0)
+}
+
 func TestLargeBookFollowsEventsAndSweepsForTheRest(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.addEmptyPositions(f.liquidator.ShortenSweep())
