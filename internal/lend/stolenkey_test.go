@@ -15,6 +15,7 @@ import (
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/lend"
 	"github.com/pinchain/pinchain/internal/lend/lendtest"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // Each test of this file steals one key, does the most harm that its row of docs/lend/governance.md permits,
@@ -76,6 +77,13 @@ func (f *rolesFixture) reportPrice(tokenCount int64, feeds ...*lend.Client) {
 	}
 }
 
+// revokeFeed needs two accounts, and no delay.
+func (f *rolesFixture) revokeFeed(feed *lend.Client) {
+	f.t.Helper()
+	f.requireScheduled(f.admin.RevokeRole(f.t.Context(), lend.RolePriceFeed, feed.Address()))
+	f.requireExecuted(f.guardian.RevokeRole(f.t.Context(), lend.RolePriceFeed, feed.Address()))
+}
+
 func (f *rolesFixture) seizeDeposit() (*types.Receipt, error) {
 	return f.thirdParty.Liquidate(f.t.Context(), f.depositID, lend.NewAmount(100_000), payeeScript)
 }
@@ -132,9 +140,9 @@ func TestStolenAdminTreasurerAndUpgraderChangesNothingAndIsRemovedAtOnce(t *test
 	f.requireScheduled(thief.RevokeRole(ctx, lend.RoleAdmin, f.secondAdmin.Address()))
 	f.requireScheduled(thief.RevokeRole(ctx, lend.RoleGuardian, f.guardian.Address()))
 	f.requireRevert("ForcedPriceNotApproved")(thief.ForcePrice(ctx, common.Big1))
-	f.requireExecuted(thief.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[2].Address()))
+	f.requireScheduled(thief.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[2].Address()))
 	f.requireScheduled(thief.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[1].Address()))
-	for delay := range uint32(24) { // These fill the list.
+	for delay := range uint32(23) { // These fill the list.
 		f.requireScheduled(thief.SetTimelock(ctx, 1+delay))
 	}
 	f.requireRevert("TooManyOperations")(f.secondAdmin.SetTimelock(ctx, 1))
@@ -188,7 +196,8 @@ func TestStolenAdminThatRemovesTheGuardianWaitsASecondDelay(t *testing.T) {
 
 func TestStolenAdminCannotRevokeARunningFeedWhileAnotherIsDown(t *testing.T) {
 	f, ctx := newRolesFixture(t), t.Context()
-	f.AdvanceTime(11 * timelockDelay)
+	f.requireSuccess(f.guardian.CancelOperation(ctx, f.requireScheduled(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[0].Address()))))
+	f.AdvanceTime(11 * timelockDelay) // Only now do the reports show that the third feed is down.
 	f.reportPrice(50_000, f.feeds[:2]...)
 	f.requireScheduled(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[0].Address()))
 	f.requireExecuted(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[2].Address()))
@@ -236,23 +245,22 @@ func TestStolenFeedMovesNeitherThePriceNorTheFeeRate(t *testing.T) {
 	f.requireSuccess(thief.ApproveForcedPrice(ctx, common.Big1))
 	f.requireRevert("PositionHealthy")(f.seizeDeposit())
 
-	f.requireExecuted(f.admin.RevokeRole(ctx, lend.RolePriceFeed, thief.Address()))
+	f.revokeFeed(thief)
 	f.requireFeeRate(8)
 	f.requireRevert("ForcedPriceNotApproved")(f.admin.ForcePrice(ctx, common.Big1))
 	f.requireNoPower(firstFeedIndex + 2)
 }
 
 func TestStolenFeedCannotHoldThePriceBesideOneOtherFeed(t *testing.T) {
-	f, ctx := newRolesFixture(t), t.Context()
-	f.requireExecuted(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[2].Address()))
+	f := newRolesFixture(t)
+	f.revokeFeed(f.feeds[2])
 	f.reportPrice(30_000, f.feeds[0])
 	f.reportPrice(50_000, f.feeds[1])
 	f.requireRevert("DisputedPrice")(f.borrowTokens(5000))
 	f.reportPrice(49_000, f.feeds[0])
 	f.requireSuccess(f.borrowTokens(1))
 
-	f.requireScheduled(f.admin.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[1].Address()))
-	f.requireExecuted(f.guardian.RevokeRole(ctx, lend.RolePriceFeed, f.feeds[1].Address()))
+	f.revokeFeed(f.feeds[1])
 	f.requireRevert("DisputedPrice")(f.borrowTokens(1))
 }
 
@@ -277,6 +285,15 @@ func TestStolenFeedCannotUseTheLastReportOfADeadFeed(t *testing.T) {
 			f.requireSuccess(f.borrowTokens(1))
 		})
 	}
+}
+
+// The reports equal those of a thief that contradicts two honest feeds.
+func TestStolenFeedCannotHoldThePriceRightAfterTheLastReportOfADeadFeed(t *testing.T) {
+	f := newRolesFixture(t)
+	f.reportPrice(26_000, f.feeds[0])
+	f.reportPrice(50_000, f.feeds[1])
+	_, err := f.borrowTokens(1)
+	knownbug.ExpectFailure(t, "but got nil", func(t testing.TB) { require.Error(t, err) })
 }
 
 func TestLastReportOfADeadFeedDisputesNoLaterPrice(t *testing.T) {

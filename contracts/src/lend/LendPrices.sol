@@ -162,15 +162,11 @@ abstract contract LendPrices is LendTimelock {
     }
 
     /// @dev Without a feeder that the quorum needs, nobody could liquidate until a new one has passed the timelock.
-    /// A feeder that has no fresh report cannot replace one that has.
+    /// Any feeder with a fresh report may be needed, because the reports do not show whether the others still run.
     function _isProtected(bytes32 role, address account) internal view override returns (bool) {
         if (role != PRICE_FEED_ROLE) return super._isProtected(role, account);
         if (_priceQuorum < 2 || !_feeders.contains(account)) return false;
-        uint256 freshCount;
-        for (uint256 index; index < _feeders.length(); ++index) {
-            if (_isFresh(_priceReports[_feeders.at(index)])) ++freshCount;
-        }
-        return _feeders.length() <= _priceQuorum || (freshCount <= _priceQuorum && _isFresh(_priceReports[account]));
+        return _feeders.length() <= _priceQuorum || _isFresh(_priceReports[account]);
     }
 
     function _addFeeder(address account) private {

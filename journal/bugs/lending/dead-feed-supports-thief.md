@@ -18,4 +18,4 @@
 
 **Cost.** One stolen key can dispute the price once a minute, until the other feeds' next round, which takes 3 s by default. So can the first report of a sudden move of 5%. With two fresh reports, a gap of 5% can now be a dispute, instead of 20%. The thief can still hold the price for about a minute after the dead feed's last report.
 
-**Tests.** `TestStolenFeedCannotUseTheLastReportOfADeadFeed`, `TestLastReportOfADeadFeedDisputesNoLaterPrice`.
+**Tests.** `TestStolenFeedCannotUseTheLastReportOfADeadFeed`, `TestLastReportOfADeadFeedDisputesNoLaterPrice`. `TestStolenFeedCannotHoldThePriceRightAfterTheLastReportOfADeadFeed` is expected to fail.
