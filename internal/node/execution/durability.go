@@ -17,6 +17,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/execution/chainstore"
 	"github.com/pinchain/pinchain/internal/node/execution/state"
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/platform/kvstore"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -248,7 +249,9 @@ func (s *stores) syncToDisk() error {
 		return fmt.Errorf("sync block store: %w", err)
 	}
 	header, err := s.blocks.GetHeader(durableHeight)
-	if err != nil {
+	if errors.Is(err, gaps.ErrMissing) {
+		return nil // Pruning does not wait for this sync. The previous pin is durable too.
+	} else if err != nil {
 		return err
 	}
 	s.durablePin.Store(&header.Payload.Pin.Hash)
