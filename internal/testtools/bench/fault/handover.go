@@ -3,6 +3,7 @@ package fault
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -82,6 +83,20 @@ func (i *Injector) checkNodeBuild(path string) error {
 // passLeadership is the local part of the fault's handover. It waits until a validator of the fault votes.
 func (r *faultRun) passLeadership(ctx context.Context) error {
 	r.clock.WaitUntil(ctx, r.handover.start)
+	return errors.Join(r.setMembersHideLag(true), r.resignOtherLeaders(ctx), r.setMembersHideLag(false))
+}
+
+// setMembersHideLag lets the local validators of the fault become the leader while they lag, which the others would prevent.
+func (r *faultRun) setMembersHideLag(isHidden bool) (err error) {
+	for _, index := range r.listValidators() {
+		if controller := r.controllers[index]; controller != nil {
+			err = errors.Join(err, controller.SetHidesLagUntilLeading(isHidden))
+		}
+	}
+	return err
+}
+
+func (r *faultRun) resignOtherLeaders(ctx context.Context) error {
 	initial, err := r.fetchLeadership(ctx)
 	previous, hasLed := initial, false
 	isMember := func(index *int) bool { return index != nil && slices.Contains(r.listValidators(), *index) }

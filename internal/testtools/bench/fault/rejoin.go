@@ -90,12 +90,13 @@ func (a *rejoin) applyToProcess(ctx context.Context, run *faultRun, validator *s
 	if err := cmp.Or(err, run.waitForEnd(ctx)); err != nil {
 		return err
 	}
-	if err := a.extendAbsence(ctx, run, stopped); err != nil {
+	networkTip, err := a.extendAbsence(ctx, run, stopped)
+	if err != nil {
 		return err
 	}
 	validator.Config.Sync.Route = a.Route
 	defer func() { validator.Config.Sync.Route = statesync.RouteAuto }()
-	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, startTime: time.Now(), endVoteLoss: endVoteLoss}
+	observer := &rejoinObserver{faultRun: run, keys: a, validator: validator, stopped: stopped, networkTip: networkTip, startTime: time.Now(), endVoteLoss: endVoteLoss}
 	err = validator.Start()
 	run.writeRecord(record.EffectUnavailable, start, validator.Index)
 	if err != nil {
@@ -117,7 +118,8 @@ func (a *rejoin) reserveVoteLoss(ctx context.Context, run *faultRun) (release fu
 }
 
 // extendAbsence keeps a validator down until it has missed the blocks that its route and missed_block_count need.
-func (a *rejoin) extendAbsence(ctx context.Context, run *faultRun, stopped pinapi.NodeStatus) error {
+// It returns the highest external tip that a current validator has reported meanwhile, or 0.
+func (a *rejoin) extendAbsence(ctx context.Context, run *faultRun, stopped pinapi.NodeStatus) (tipHeight uint32, _ error) {
 	var minLocalHeight uint64
 	if a.Route == statesync.RouteSnapshot {
 		minLocalHeight = statesync.MinSnapshotLag
@@ -126,16 +128,18 @@ func (a *rejoin) extendAbsence(ctx context.Context, run *faultRun, stopped pinap
 		}
 	}
 	if minLocalHeight == 0 && run.Min[missedBlockCount] == 0 {
-		return nil
+		return 0, nil
 	}
 	checkAbsence := func(_ context.Context, _ *client.Client, status pinapi.NodeStatus) error {
-		missedCount := (int(status.ObserverTip.Height) - int(stopped.ObserverTip.Height)) * len(run.validators)
+		tipHeight = max(tipHeight, status.ObserverTip.Height)
+		missedCount := (int(tipHeight) - int(stopped.ObserverTip.Height)) * len(run.validators)
 		if status.OrderedHeight < minLocalHeight || max(missedCount, 0) < run.Min[missedBlockCount] {
 			return errors.New("the absence is too short")
 		}
 		return nil
 	}
-	return run.runExtension(ctx, func(ctx context.Context) error { return run.queryNetwork(ctx, checkAbsence) })
+	err := run.runExtension(ctx, func(ctx context.Context) error { return run.queryNetwork(ctx, checkAbsence) })
+	return tipHeight, err
 }
 
 // stopValidator returns the last status of validator.

@@ -55,6 +55,8 @@ type rejoinObserver struct {
 	stopped   pinapi.NodeStatus
 	started   *pinapi.NodeStatus
 	startTime time.Time
+	// networkTip is the result of extendAbsence. The validator that the observer asks first may be behind it.
+	networkTip uint32
 	// endVoteLoss is the result of reserveVoteLoss.
 	endVoteLoss func()
 
@@ -83,7 +85,7 @@ func (o *rejoinObserver) observeCatchUp(ctx context.Context) (err error) {
 	o.checkpointHeight = o.stopped.OrderedHeight + maxCurrentLagBlocks
 	o.figures = Rejoin{
 		Validator:            o.validator.Index,
-		MissedExternalBlocks: int(o.initial.ObserverTip.Height) - int(o.stopped.ObserverTip.Height),
+		MissedExternalBlocks: int(max(o.initial.ObserverTip.Height, o.networkTip)) - int(o.stopped.ObserverTip.Height),
 		MissedLocalBlocks:    int(o.initial.OrderedHeight) - int(o.stopped.OrderedHeight),
 	}
 	o.addEvidence(missedBlockCount, o.figures.MissedExternalBlocks)

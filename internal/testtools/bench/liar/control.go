@@ -13,6 +13,8 @@ type control struct {
 	Lies []string `json:"lies"`
 	// ResignedTerm is a term from which the validator resigns after its first block, as a lagging leader does.
 	ResignedTerm termID `json:"resigned_term"`
+	// HidesLagUntilLeading keeps the others from skipping a lagging validator as a successor, as if its announcement were late.
+	HidesLagUntilLeading bool `json:"hides_lag_until_leading"`
 	// RefusalSerial makes the validator refuse one request for an external block after each change, as at its rate limit.
 	RefusalSerial uint64 `json:"refusal_serial"`
 	// RefusedRequesters has the indexes of the validators that get no external block from this one.
@@ -49,6 +51,11 @@ func (c *Controller) SetLies(lies []string) error {
 // ResignTerm has an effect only if the validator leads term of epoch.
 func (c *Controller) ResignTerm(epoch uint32, term uint64) error {
 	return c.updateControl(func() { c.control.ResignedTerm = termID{epoch, term} })
+}
+
+// SetHidesLagUntilLeading sets the field of that name. The validator still resigns from its terms while it lags.
+func (c *Controller) SetHidesLagUntilLeading(isHidden bool) error {
+	return c.updateControl(func() { c.control.HidesLagUntilLeading = isHidden })
 }
 
 // RefuseNextBlockRequest makes the next validator that fetches an external block from this one ask others.

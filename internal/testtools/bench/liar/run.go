@@ -151,6 +151,7 @@ func (c Config) runLiar(ctx context.Context, nodeConfig node.Config, logger *slo
 			return err
 		}
 		v.resignedTerm.Store(next.ResignedTerm)
+		v.hidesLag.Store(next.HidesLagUntilLeading)
 		v.refusedRequesters.Store(next.RefusedRequesters)
 		if next.RefusalSerial != current.RefusalSerial {
 			current.RefusalSerial = next.RefusalSerial

@@ -31,6 +31,8 @@ type validator struct {
 	stopping     <-chan struct{}
 	resignedTerm watch.Value[termID]
 	isRefusalDue atomic.Bool
+	// hidesLag is control.HidesLagUntilLeading.
+	hidesLag atomic.Bool
 	// refusedRequesters is control.RefusedRequesters.
 	refusedRequesters watch.Value[[]int]
 	// unfilteredSends has the p2p.SendFunc of each p2p.ChannelID of the latest mesh.
@@ -100,7 +102,11 @@ func (v *validator) newEngine(parts node.Parts) (_ consensus.Engine, err error) 
 	}
 	honest := parts
 	parts.IsUnfitToLead = func() bool {
-		term := termID{uint32(e.network.Epoch()), e.engine.GetLeadership().Term}
+		leadership := e.engine.GetLeadership()
+		if v.hidesLag.Load() && leadership.Leader != e.signer.Index() {
+			return false
+		}
+		term := termID{uint32(e.network.Epoch()), leadership.Term}
 		return term == v.resignedTerm.Load() || !v.active.Load().ignoresDuties && honest.IsUnfitToLead()
 	}
 	parts.FindOldestDuty = func() consensus.Duty {
