@@ -113,6 +113,8 @@ export async function startMixedNetwork() {
   return {
     nodes,
     runCommand: devnet.runCommand,
+    workingDirectory: devnet.workingDirectory,
+    genesisPath: join(cwd, "genesis.json"),
     genesisText: await readDevnetFile("genesis.json"),
     deployment: JSON.parse(await readDevnetFile("lend.json")) as Deployment,
     referenceUrl: devnet.urls[3],

@@ -1,6 +1,10 @@
 // The clients of the fault matrix. Each sends one transfer as its manual describes, and returns what it reports.
 
+import { execFile, spawn } from "node:child_process";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 import { Verifier, receiptActions } from "@pinchain/sdk";
 import { JsonRpcProvider, type Provider, WebSocketProvider } from "ethers";
 import { createPublicClient, type Hash, type Hex, http, keccak256, webSocket } from "viem";
@@ -41,6 +45,21 @@ export function createSdkSender(url: string, genesisText: string): Sender {
     return waited.blockHash === sent.blockHash ? sent.blockHash : undefined;
   };
   return { ...connection, send };
+}
+
+/** Builds the program in gosender/ into `outputDirectory`, and returns a function that starts it as a sender. */
+export async function buildGoSender(outputDirectory: string, genesisPath: string) {
+  await promisify(execFile)("go", ["build", "-o", outputDirectory, "./gosender"], { cwd: import.meta.dirname });
+  return (url: string): Sender => {
+    const child = spawn(join(outputDirectory, "gosender"), [url, genesisPath], { stdio: ["pipe", "pipe", "inherit"] });
+    const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
+    const readLine = async () => (await lines.next()).value as Hash | undefined;
+    return {
+      connect: readLine,
+      send: (serializedTransaction) => (child.stdin.end(`${serializedTransaction}\n`), readLine()),
+      close: () => void child.kill(),
+    };
+  };
 }
 
 interface StockClient extends Omit<Sender, "send"> {

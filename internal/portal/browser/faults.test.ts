@@ -12,7 +12,7 @@ import { generatePrivateKey, type PrivateKeyAccount, privateKeyToAccount } from 
 
 import { type Lie, startFaultProxy, startLyingProxy } from "../../../test/clients/faultProxy.js";
 import { startMixedNetwork } from "../../../test/clients/mixedNetwork.js";
-import { createEthersSender, createSdkSender, createViemSender } from "../../../test/clients/senders.js";
+import { buildGoSender, createEthersSender, createSdkSender, createViemSender } from "../../../test/clients/senders.js";
 import { pollingInterval, waitTimeoutMs, waitUntil } from "../../../test/clients/wait.js";
 import { launchBrowser, saveScreenshot, waitForElement } from "../../node/dashboard/browser/harness.js";
 import { clickButton, submitAmount, waitForFigure, waitForOutcome } from "./page.js";
@@ -73,12 +73,13 @@ async function openBorrowerPage(portalUrl: string) {
 }
 
 await network.runCommand("lend", "configure", "--max-pin-age", "1h");
+const createGoSender = await buildGoSender(network.workingDirectory, network.genesisPath);
 const rows = await Promise.all(
   network.nodes.map(async ({ kind, url }) => {
     const proxy = await startFaultProxy(url);
     after(proxy.stop);
     const cells = [proxy.url, proxy.url.replace("http", "ws")].flatMap((proxyUrl) =>
-      Object.entries({ SDK: createSdkSender, viem: createViemSender, ethers: createEthersSender }).map(
+      Object.entries({ SDK: createSdkSender, viem: createViemSender, ethers: createEthersSender, Go: createGoSender }).map(
         async ([client, createSender]) => ({
           name: `${client} over ${new URL(proxyUrl).protocol} at the ${kind}`,
           nodeUrl: url,
