@@ -33,6 +33,8 @@ type pathCase struct {
 	check func(testing.TB, simulation.Result)
 	// knownFailure, unless empty, matches each way in which the node's path fails the case.
 	knownFailure string
+	// ceiling bounds the knownFailure, which needs one.
+	ceiling func(testing.TB, simulation.Result)
 	// extraSeedCount adds seeds to a case whose failure depends on the leader order.
 	extraSeedCount uint64
 	// minSeed raises the first seed, for a failure that lower ones do not show.
@@ -114,6 +116,20 @@ func requireNoFailure(name string) func(testing.TB, simulation.Result) {
 		if window := result.MeasureWindow(0, result.Duration, name); window.FailedCount > 0 || window.P99 == 0 {
 			t.Errorf("transactions of %s failed in %s", name, window)
 		}
+	}
+}
+
+// requireProperties requires all five within limits.
+func requireProperties(limits pathcheck.Limits) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		require.NoError(t, result.CheckWithin(limits, pathcheck.ListProperties()...), "limits %+v", limits)
+	}
+}
+
+func requireMaxFailures(name string, limit int) func(testing.TB, simulation.Result) {
+	return func(t testing.TB, result simulation.Result) {
+		window := result.MeasureWindow(0, result.Duration, name)
+		require.LessOrEqual(t, window.FailedCount, limit, "failed transactions of %s in %s", name, window)
 	}
 }
 
@@ -282,7 +298,7 @@ func listPathCases() map[string]pathCase {
 		},
 		"overload": {
 			scenario: newMission(10*second, []stream{overload, highestTips}),
-			check:    requireAll(requireNoFailure("highest tips"), requireP99("highest tips", 0, 600*time.Millisecond)),
+			check:    requireAll(requireNoFailure("highest tips"), requireMaxLatency("highest tips", 600*time.Millisecond), requireMaxLatency("users", 3*second)),
 		},
 		"recovery after an overload": {
 			scenario: newMission(11*second, []stream{{Name: "overload", From: second, To: 7 * second, Rate: 15_000, Tip: idleTip}, highestTips}),
@@ -305,8 +321,13 @@ func listPathCases() map[string]pathCase {
 			check: requireP99("users", 0, 1500*time.Millisecond),
 		},
 		"wrong estimates on a leader that lacks its results": {scenario: simulation.DrawScenario(734), minSeed: 734},
-		"the leader is the entry node of three bots":         {scenario: simulation.DrawScenario(63), minSeed: 63, knownFailure: "property 5: in an overload"},
-		"nonce chains beside bots":                           {scenario: simulation.DrawScenario(58), minSeed: 58, knownFailure: "property 5: 16 senders crowded the others out"},
+		"the leader is the entry node of three bots": {
+			scenario: simulation.DrawScenario(63), minSeed: 63, knownFailure: "property 5: in an overload", ceiling: requireProperties(pathcheck.Limits{PeakShare: 0.75}),
+		},
+		"nonce chains beside bots": {
+			scenario: simulation.DrawScenario(58), minSeed: 58, knownFailure: "property 5: 16 senders crowded the others out",
+			ceiling: requireProperties(pathcheck.Limits{LightWaitIntervals: 60}),
+		},
 		"one leader slows down": {
 			scenario: newMission(12*second, nil, fault{From: second, To: 12 * second, LeaderCount: 1, Slowdown: 5}), check: requireP99("users", 0, 4*second),
 		},
@@ -341,6 +362,7 @@ func listPathCases() map[string]pathCase {
 				c.Machines, c.Streams[0].Rate = repeatMachine(smallValidatorCount, 8, 0.25), 800
 			}),
 			check: requireP99("users", 0, 8*second), knownFailure: "property 2", extraSeedCount: 1,
+			ceiling: requireProperties(pathcheck.Limits{WaitMargin: 5 * second}),
 		},
 		"three censoring leaders": {
 			scenario: newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 3, LeaderCount: 1, ElectedCount: 2, PayloadLies: simulation.Censorship}), check: requireP99("users", 0, 7*second),
@@ -374,6 +396,7 @@ func listPathCases() map[string]pathCase {
 				From: 2 * second, To: 20 * second, Count: faultyCount, LeaderCount: 1, ElectedCount: 5, PayloadLies: simulation.CostlyPayloads, Lie: simulation.SelectiveCollector,
 			}),
 			check: requireAll(requireNoFailure("users"), requireP99("users", 2*second, 4*second)), knownFailure: `p99 of users exceeds 4s .* 0 failed`,
+			ceiling: requireP99("users", 2*second, 14*second),
 		},
 		"backlog behind five costly leaders": {
 			scenario: editScenario(newMission(14*second, nil, fault{From: second, To: 14 * second, Count: 5, LeaderCount: 1, ElectedCount: 4, PayloadLies: simulation.CostlyPayloads}), func(c *scenario) {
@@ -384,6 +407,7 @@ func listPathCases() map[string]pathCase {
 		"clients resend a backlog": {scenario: newResentBacklog(), check: requireP99("users", 18*second, second)},
 		"repeated overloads and leader failures on 2 cores": {
 			scenario: newRepeatedOverloads(), check: requireP99("highest tips", 0, 4*second), knownFailure: "property 2|property 5: in an overload|p99 of highest tips",
+			ceiling: requireAll(requireProperties(pathcheck.Limits{WaitMargin: 4 * second, PeakShare: 0.75}), requireP99("highest tips", 0, 7*second)),
 		},
 
 		"1 junk raises no base fee": {scenario: newMission(8*second, nil, newLiars(8*second, simulation.JunkPayloads)), check: requireMinimumBaseFee},
@@ -419,6 +443,7 @@ func listPathCases() map[string]pathCase {
 		},
 		"5 leaders hang while bots outbid everyone, in three more orders": {
 			scenario: hangingLeaders, minSeed: 3, extraSeedCount: 2, check: requireP99("users", 0, 4*second), knownFailure: "property 5: in an overload|p99 of users",
+			ceiling: requireAll(requireProperties(pathcheck.Limits{PeakShare: 0.75}), requireMaxFailures("users", 1500), requireMaxLatency("users", 8*second)),
 		},
 		"6 overload in which the fastest third sets the pace": {scenario: editScenario(newMission(10*second, []stream{overload}), func(c *scenario) {
 			c.Machines, c.TransactionScale = slices.Concat(repeatMachine(4, 4, 1.2), repeatMachine(6, 4, 0.6)), 16
@@ -464,6 +489,10 @@ func TestPathCases(t *testing.T) {
 			}
 			if test.knownFailure != "" && *designName == "node" {
 				knownbug.ExpectFailure(t, test.knownFailure, checkResults)
+				require.NotNil(t, test.ceiling, "a case with a knownFailure needs a ceiling")
+				for _, result := range results {
+					test.ceiling(t, result)
+				}
 			} else {
 				checkResults(t)
 			}

@@ -128,9 +128,7 @@ func TestPathPropertiesCatchPlantedBugs(t *testing.T) {
 
 // TestPathCasesNoticeDisabledMechanisms switches off one mechanism of the node's path at a time.
 func TestPathCasesNoticeDisabledMechanisms(t *testing.T) {
-	if !*isMeasuring {
-		t.Skip("needs -measure")
-	}
+	t.Parallel()
 	for name, test := range map[string]struct {
 		mutation
 		caseName, expectedFailure string

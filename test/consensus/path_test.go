@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,6 +73,32 @@ func TestPathRandomLoad(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			checkProperties(t, seed, runScenario(t, simulation.DrawScenario(seed)))
+		})
+	}
+}
+
+// Some random seeds violate a property (docs/known-issues.md), and which ones changes with every change of the path.
+// So the few seeds of TestPathRandomLoad say little, and this test bounds the share among more.
+func TestPathViolatesAPropertyInFewRandomSeeds(t *testing.T) {
+	t.Parallel()
+	// Seeds 20 and 40 have 150 validators, and each takes as long as all others.
+	const lowestSeed, largeSeed, highestSeed, maxViolatingCount = 5, 20, 39, 4
+	var violatingCount atomic.Int64
+	t.Cleanup(func() {
+		require.LessOrEqual(t, violatingCount.Load(), int64(maxViolatingCount), "seeds that violate a property")
+	})
+	for seed := uint64(lowestSeed); seed <= highestSeed; seed++ {
+		if seed == largeSeed {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := runScenario(t, simulation.DrawScenario(seed))
+			require.NoError(t, result.Check(pathcheck.TruthfulAnswers))
+			if err := result.Check(pathcheck.ListProperties()...); err != nil {
+				violatingCount.Add(1)
+				t.Logf("seed %d violates %v", seed, err)
+			}
 		})
 	}
 }

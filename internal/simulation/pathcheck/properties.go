@@ -58,9 +58,19 @@ func ListProperties() []Property {
 	return []Property{TruthfulAnswers, BoundedWait, NoHonestLeaderReplaced, NoRefusalWithRoom, FairOverload}
 }
 
+// Limits replaces the constants of the same names, for a run that is known to miss one. A zero field keeps its constant.
+type Limits struct {
+	WaitMargin         time.Duration
+	PeakShare          float64
+	LightWaitIntervals int
+}
+
 // Check returns an error for each of properties that r violates. Each starts with "property N: ".
-func (r *Record) Check(properties ...Property) (err error) {
-	c := &checker{Record: r, executedAt: make(map[common.Hash]time.Duration)}
+func (r *Record) Check(properties ...Property) error { return r.CheckWithin(Limits{}, properties...) }
+
+// CheckWithin is Check with other limits.
+func (r *Record) CheckWithin(limits Limits, properties ...Property) (err error) {
+	c := &checker{Record: r, limits: limits, executedAt: make(map[common.Hash]time.Duration)}
 	for _, block := range r.Blocks {
 		for _, paid := range block.Transactions {
 			if _, isExecuted := c.executedAt[paid.Hash]; isExecuted {
@@ -82,6 +92,7 @@ func (r *Record) Check(properties ...Property) (err error) {
 
 type checker struct {
 	*Record
+	limits     Limits
 	executedAt map[common.Hash]time.Duration
 	repeated   []common.Hash
 }
@@ -179,7 +190,7 @@ func (c *checker) listWaits(maxWait time.Duration) (waits []wait) {
 }
 
 func (c *checker) checkWaits() error {
-	maxWait := waitMargin + 2*c.Window
+	maxWait := cmp.Or(c.limits.WaitMargin, waitMargin) + 2*c.Window
 	waits := c.listWaits(maxWait)
 	slices.SortStableFunc(waits, func(a, b wait) int { return cmp.Compare(b.minTip, a.minTip) })
 	for _, term := range c.Terms {
@@ -239,7 +250,7 @@ func (c *checker) checkOverloads() error {
 		}) {
 			continue
 		}
-		if use := c.measureUse(during, 0); use < peakShare {
+		if use := c.measureUse(during, 0); use < cmp.Or(c.limits.PeakShare, peakShare) {
 			return fmt.Errorf("in an overload, paid work used %.0f%% of the capacity during %s", 100*use, during)
 		}
 		if err := c.checkLightSenders(during); err != nil {
@@ -273,7 +284,7 @@ func (c *checker) checkLightSenders(during interval) error {
 	if c.computeShare(sumWork(light), during) > lightShare {
 		return nil
 	}
-	maxLightWait := lightWaitIntervals*c.BlockInterval + c.Window
+	maxLightWait := time.Duration(cmp.Or(c.limits.LightWaitIntervals, lightWaitIntervals))*c.BlockInterval + c.Window
 	isLight := func(paid PaidTransaction) bool { return !slices.Contains(heavy, paid.Sender) }
 	lateCount := sumWeights(slices.DeleteFunc(slices.Clone(light), func(s *Submission) bool {
 		allowed := interval{s.SubmittedAt, s.SubmittedAt + maxLightWait}
