@@ -42,4 +42,4 @@ The cost: this test no longer runs on the default timeouts, and does not see a l
 
 An independent review found the new test less strict, and both it and `consensus.extra_timeout` were reverted. The limits under test had grown by up to 1.2 s,
 so a lie that delays an honest leader by 0.2 to 0.6 s in every term, which always failed the old test, always passed the new one. The liars also kept computing their delays from the default limits.
-The repetition of terms therefore remains a weakness of the test.
+The repetition of terms therefore remains. A wrong term now needs two further right ones, which makes the test about as strict as a single term for a fault that shows in most terms.

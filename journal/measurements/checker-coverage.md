@@ -48,7 +48,7 @@ An independent review of changed tests left these open.
 
 - `failover.toml` requires 3 junk payloads instead of 10, tells invalid proposals and `extreme_messages` only briefly and alone, and ends with the costly leader. Its strict forms are in `lying-leaders.toml`, which CI does not run. CI asserts no latency in `failover.toml`.
 - `TestHonestValidatorsTolerateEachLie` repeats a term with an unexpected outcome until most terms are right, because a busy machine causes timeouts. `-max-failed-terms 1` allows no repetition.
-  An honest leader must keep two more terms than it loses, so a liar that removes it in 4 of 5 terms passes in 6% of the runs, against 20% with a single term.
+  Each wrong term needs two further right ones, or one for `costly_payloads`. A fault that shows in 4 of 5 terms then passes in 20.7% of the runs, against 20% with a single term. An honest leader must keep two terms, which gives 4.3%.
   With four networks on 5 cores, 26 of 27 single terms were right, and a timeout ended that of `extreme_payloads` before its payload was rejected. Repeating a term only after a stall of the machine failed: a probe that sleeps and syncs lost just 6 ms in it.
   The single-term form runs on the simulated clock instead, for the lies that the simulator has: see below.
 - `mission-faults.toml` has no invalid proposals or empty disk.

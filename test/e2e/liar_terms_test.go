@@ -216,10 +216,15 @@ func (n *lyingNetwork) listEndCauses(term uint64) (causes []consensus.Cause) {
 	return causes
 }
 
-// checkMostTerms calls checkTerm until it has returned true margin times more often than false. A fault that shows in 4 of 5 terms
-// passes in 25% of the runs with a margin of 1, and in 6% with 2, against 20% with a single term.
+// checkMostTerms calls checkTerm until it has returned true margin times, and twice more for each time that it returned false. So
+// repetitions hardly help a fault that shows in 4 of 5 terms: it passes in 20.7% of the runs with a margin of 1, and in 4.3% with 2,
+// against 20% with a single term.
 func (n *lyingNetwork) checkMostTerms(description string, margin int, checkTerm func() bool) {
-	for passedCount, failedCount := 0, 0; passedCount < failedCount+margin; {
+	failureWeight := 2
+	if n.lies[0] == "costly_payloads" { // This lie itself causes timeouts on a machine that is slower than the work rates.
+		failureWeight = 1
+	}
+	for passedCount, failedCount := 0, 0; passedCount < failureWeight*failedCount+margin; {
 		if checkTerm() {
 			passedCount++
 		} else {
