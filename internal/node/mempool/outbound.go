@@ -115,10 +115,17 @@ func (p *Pool) MarkForwarded(entries []*Entry) (unordered []*Entry) {
 // ListUnordered returns the submissions of at least minAge that no payload holds: the executable ones in the order in which
 // a leader would take them, and then the others that a leader may be able to use, in order of their distance from the sender's nonce.
 func (p *Pool) ListUnordered(minAge time.Duration) []*Entry {
+	return p.FilterUnordered(minAge, func(*Entry, time.Duration) bool { return true })
+}
+
+// FilterUnordered is ListUnordered with only those blocked submissions for which keepBlocked is true. It calls that in their order.
+func (p *Pool) FilterUnordered(minAge time.Duration, keepBlocked func(e *Entry, age time.Duration) bool) []*Entry {
 	unordered, blocked := p.splitUnordered(minAge)
 	slices.SortStableFunc(blocked, func(a, b blockedEntry) int { return cmp.Compare(a.distance, b.distance) })
 	for _, next := range blocked {
-		unordered = append(unordered, next.entry)
+		if keepBlocked(next.entry, next.age) {
+			unordered = append(unordered, next.entry)
+		}
 	}
 	return unordered
 }
@@ -127,6 +134,7 @@ func (p *Pool) ListUnordered(minAge time.Duration) []*Entry {
 type blockedEntry struct {
 	entry    *Entry
 	distance uint64
+	age      time.Duration
 }
 
 func (p *Pool) splitUnordered(minAge time.Duration) (executable []*Entry, blocked []blockedEntry) {
@@ -153,7 +161,7 @@ func (p *Pool) splitUnordered(minAge time.Duration) (executable []*Entry, blocke
 		}
 		for _, e := range submissions {
 			if isDue(e) && !isListed[e] {
-				blocked = append(blocked, blockedEntry{e, e.nonce - a.Nonce})
+				blocked = append(blocked, blockedEntry{e, e.nonce - a.Nonce, now.Sub(e.submission.admittedAt)})
 			}
 		}
 	}

@@ -53,6 +53,26 @@ func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
 	require.NotEmpty(t, node.runFor(retryInterval))
 }
 
+func TestResendsBehindAGapShareAQuarterOfTheByteRate(t *testing.T) {
+	const validatorCount, secondCount = 40, 12
+	node := newModelNetworkNode(t, validatorCount, 1)
+	preceding := node.newTransactions(100, 1, 1, lightCost)
+	for _, raw := range node.newTransactions(16, 1, 1, lightCost, setModelDataBytes(120_000)) {
+		node.submitTransaction(raw)
+	}
+	require.Len(t, node.runFor(10 * time.Millisecond)[0], 16, "first copies")
+	var byteCount int
+	for index := range secondCount {
+		node.commitTransactions(preceding[index])
+		byteCount += len(slices.Concat(node.runFor(time.Second - blockInterval)[0]...))
+	}
+	share := int(node.capacity.ComputeWork(time.Second).Bytes) / 4 / validatorCount
+	require.Positive(t, byteCount)
+	require.LessOrEqual(t, byteCount, (secondCount+1)*share)
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.LessOrEqual(t, len(slices.Concat(node.runFor(time.Second / 2)[2]...)), share, "to a new leader")
+}
+
 func TestEveryRetrySpendsItsBudgetOnTheLowestNonces(t *testing.T) {
 	node := newModelNode(t, 1)
 	chain := node.newTransactions(300, 1, 1, lightCost, setModelDataBytes(20_000))

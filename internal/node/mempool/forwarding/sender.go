@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pinchain/pinchain/internal/node/execution"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
@@ -24,6 +26,10 @@ const (
 	// linkBytes is the receive queue of a link, and what a validator reads from a follower in a second. It bounds each
 	// periodic retry. A new leader gets twice as much, which is half of the send queue.
 	linkBytes = 2 << 20
+	// A blocked submission, such as one behind a nonce gap, may never pay for its copies. So the resends of all entry nodes together use at
+	// most 1/blockedRateDivisor of the network's byte rate. A new leader gets those below maxFreeAge in any case.
+	blockedRateDivisor = 4
+	maxFreeAge         = 10 * time.Second
 	// followerFanout is the number of validators to which a follower forwards.
 	followerFanout = 2
 )
@@ -46,6 +52,8 @@ type Sender struct {
 	awaitsCredit bool
 	// nextBatchAt is the end of the pause after the last batch.
 	nextBatchAt, nextResendAt, retriedAt time.Time
+	// blockedBytes is this node's share of the resends of blocked submissions.
+	blockedBytes *rate.Limiter
 	// upstreamOffset is the number of a follower's validators that precede its recipients.
 	upstreamOffset int
 	rotatedAt      time.Time
@@ -53,7 +61,9 @@ type Sender struct {
 
 // NewSender returns the sender of the submissions of pool.
 func NewSender(config mempool.Config, environment mempool.Environment, pool *mempool.Pool) *Sender {
-	return &Sender{config: config, environment: environment, pool: pool, shareCount: config.Network.ValidatorSet.Size()}
+	s := &Sender{config: config, environment: environment, pool: pool, shareCount: config.Network.ValidatorSet.Size()}
+	s.EnterEpoch(config.Network, config.Self)
+	return s
 }
 
 // EnterEpoch replaces the network and this node's index. The next tick sends all waiting submissions to the new leader.
@@ -61,6 +71,20 @@ func (s *Sender) EnterEpoch(network *protocol.Network, self quorum.ValidatorInde
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.config.Network, s.config.Self, s.recipients = network, self, nil
+	capacity := network.GetCapacity(s.config.BlockInterval)
+	bytesPerSecond := capacity.ComputeWork(time.Second).Bytes / blockedRateDivisor / int64(network.ValidatorSet.Size())
+	if !capacity.Rules.IsMetered {
+		bytesPerSecond = linkBytes
+	}
+	s.blockedBytes = rate.NewLimiter(rate.Limit(bytesPerSecond), max(int(bytesPerSecond), mempool.MaxMessageBytes))
+}
+
+// listResends is Pool.ListUnordered within the limit on blocked submissions, which exempts those below freeAge. A follower has no such
+// limit, because its validators treat it as a client.
+func (s *Sender) listResends(now time.Time, minAge, freeAge time.Duration) []*mempool.Entry {
+	return s.pool.FilterUnordered(minAge, func(e *mempool.Entry, age time.Duration) bool {
+		return s.isFollower() || age < freeAge || s.blockedBytes.AllowN(now, len(e.Raw))
+	})
 }
 
 // ObserveConnection records a new link to peer, before which messages were lost. It does not block.
@@ -87,7 +111,7 @@ func (s *Sender) Tick() (deadline time.Time) {
 	if hasReconnected := s.hasReconnected.Swap(false); hasChanged || hasReconnected {
 		s.pool.TakeAdmitted()
 		s.queue, s.resends, s.retriedAt, s.shareCount = nil, nil, now, s.config.Network.ValidatorSet.Size()
-		s.queueResends(s.pool.ListUnordered(0), 2*linkBytes)
+		s.queueResends(s.listResends(now, 0, maxFreeAge), 2*linkBytes)
 	}
 	s.sendResends(now)
 	if now.Before(s.nextBatchAt) {
@@ -97,7 +121,7 @@ func (s *Sender) Tick() (deadline time.Time) {
 	s.queue = append(s.queue, s.pool.TakeAdmitted()...)
 	if now.Sub(s.retriedAt) >= s.getRetryInterval() {
 		s.retriedAt = now
-		s.queueRetries(hasBacklog)
+		s.queueRetries(now, hasBacklog)
 		s.sendResends(now)
 	}
 	switch {
@@ -141,7 +165,7 @@ func (s *Sender) selectRecipients(now time.Time) []quorum.ValidatorIndex {
 }
 
 // queueRetries repairs lost batches and evictions, and renews the lifetime of the recipients' copies.
-func (s *Sender) queueRetries(hasBacklog bool) {
+func (s *Sender) queueRetries(now time.Time, hasBacklog bool) {
 	maxBytes := linkBytes
 	if s.isFollower() {
 		if hasBacklog {
@@ -150,7 +174,7 @@ func (s *Sender) queueRetries(hasBacklog bool) {
 		maxBytes = linkBytes / 2 // The other half is for new submissions.
 	}
 	isQueued := indexEntries(s.queue)
-	s.queueResends(slices.DeleteFunc(s.pool.ListUnordered(mempool.RetryInterval/2), func(e *mempool.Entry) bool { return isQueued[e] }), maxBytes)
+	s.queueResends(slices.DeleteFunc(s.listResends(now, mempool.RetryInterval/2, 0), func(e *mempool.Entry) bool { return isQueued[e] }), maxBytes)
 }
 
 // queueResends puts the start of unordered before the other resends. It permits a batch, because a credit may have been lost.
