@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/node/execution"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 type fakeLoad struct{ isCongested, hasBacklog, followsOutage atomic.Bool }
@@ -262,4 +263,17 @@ func TestCanceledSubmissionIsNotRecovered(t *testing.T) {
 		require.EqualValues(t, 1, queue.decodeCount.Load())
 		require.Empty(t, queue.byTurn.childByKey)
 	})
+}
+
+func TestSlowNodeRefusesNothingWhileBlocksHaveRoom(t *testing.T) {
+	const offeredRate, secondCount = 2 * minPacedRate, 6
+	var refusalCount atomic.Int64
+	synctest.Test(t, func(*testing.T) {
+		queue := newTestQueue(false, func() {})
+		queue.hasBacklog.Store(true)
+		queue.offerLoad(time.Second/offeredRate, secondCount*time.Second, &refusalCount)
+		queue.clients.Wait()
+	})
+	require.Less(t, refusalCount.Load(), int64((offeredRate-minPacedRate)*secondCount), "ceiling")
+	knownbug.ExpectFailure(t, "refusals", func(t testing.TB) { require.Zero(t, refusalCount.Load(), "refusals") })
 }

@@ -4,7 +4,9 @@
 
 **Cause.** The backlog of a stall fills a block, and a full block lengthens the wait for a proposal by 400 ms. So each stall excused the next. Stalls of 300 ms in every 600 also keep the tolerated mean interval of 150 ms.
 
-**Fix.** Each validator sums the intervals between proposals that needed the margin, and subtracts a quarter of all time. Above 1.25 s the margin ends. The leader above loses its term after about 4 s.
+**Fix.** Each validator sums the intervals between proposals that needed the margin, and subtracts a quarter of all time. Above 1.25 s the margin ends.
+
+**Result.** On four real validators, a leader that was stopped for 300 ms in every 600 kept its term for the whole 20 s before, and lost it after 4.8 s now.
 
 **Rejected.** Granting the margin only at a high load would have left the bug at that load.
 

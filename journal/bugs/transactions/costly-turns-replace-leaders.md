@@ -6,6 +6,8 @@
 
 **Fix.** Work that repays the tip list's lead does not count, unless lower tips built that lead during the wait. One transaction with a lower tip counts as at most 300 ms, and at most the lead that execution makes up for. So no order that execution imposes reaches the deadline.
 
+**Result.** In one run of each tester's script, no term ended with that cause.
+
 | Rejected | Reason |
 |---|---|
 | A longer deadline | Every costly liar would keep its term for two more transactions. |

@@ -9,6 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/consensus/leadership"
 	"github.com/pinchain/pinchain/internal/node/mempool"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/testtools/knownbug"
 )
 
 // addLoadedBlocks adds a block for each of loadPercents, which are shares of the rates.
@@ -158,4 +159,22 @@ func TestClosedWindowLimitsTheRelaysAndSlowsTheOrderCounter(t *testing.T) {
 	}
 	require.Equal(t, minWitnessCount, h.countWitnesses())
 	require.InDelta(t, 1.5, h.recentBlocks[len(h.recentBlocks)-1].orderDivisor, 0.01)
+}
+
+// An honest leader on such machines produces the same blocks.
+func TestOmissionOnSlowMachinesEndsTheTermOrRaisesTheBaseFee(t *testing.T) {
+	const blockCount = 40
+	omitTransaction := func(tip int64) (isExcused, isFeeConstant bool) {
+		h := newHarness(t)
+		h.executionTime = blockInterval * 7 / 10
+		h.declareLate(spec{Tip: tip})
+		excusedCount := h.countExcusedBlocks(blockCount, func() { h.addLoadedBlocks(true, 30) })
+		return excusedCount == blockCount, !h.chain.Head().Load().GetUsage().IsFull
+	}
+	isExcused, _ := omitTransaction(ordinaryTip + 1)
+	require.False(t, isExcused, "ceiling: a higher tip than that of the blocks")
+	knownbug.ExpectFailure(t, "omission at a constant base fee", func(t testing.TB) {
+		isExcused, isFeeConstant := omitTransaction(ordinaryTip)
+		require.False(t, isExcused && isFeeConstant, "omission at a constant base fee")
+	})
 }
