@@ -105,19 +105,27 @@ func (k *Keeper) listNeededGaps() (payloads, blocks gaps.Set) {
 	return payloads.RemoveRange(unneeded), blocks.RemoveRange(unneeded)
 }
 
-// backfillGaps fills the needed gaps from the highest height, each payload before its block. After a height that no
-// peer serves, it continues with the next lower one that some peer may hold, and returns the first such failure.
+// backfillGaps fills the gaps above the executed height from the lowest height if it can, and the others from the highest, each payload
+// before its block. After a height that no peer serves, it continues with the next lower one that some peer may hold, and returns the first such failure.
 func (k *Keeper) backfillGaps(ctx context.Context) (hasFetched bool, failure error) {
 	var (
 		totalCount               uint64
 		payloadLimit, blockLimit protocol.Height = math.MaxUint64, math.MaxUint64
 	)
 	getGapReports := sync.OnceValue(func() []gapReport { return k.pollGapReports(ctx) })
+	oldestFirst := oldestFirstFetch{keeper: k, spanBlocks: firstSpanBlocks}
 	for {
 		payloads, blocks := k.listNeededGaps()
 		remaining := max(payloads.CountHeights(), blocks.CountHeights())
 		totalCount = max(totalCount, remaining)
 		k.reportProgress(totalCount-remaining, totalCount)
+		if hasFetchedOldest, err := oldestFirst.fetchOldestPayloads(ctx); err != nil {
+			return hasFetched, err
+		} else if hasFetchedOldest {
+			hasFetched = true
+			k.unservedHeight.Store(0)
+			continue
+		}
 
 		gap, kind, limit, backfillRange := payloads.LimitHeights(payloadLimit).GetHighest(), kindPayload, &payloadLimit, k.backfillPayloads
 		if blockGap := blocks.RemoveSet(payloads).LimitHeights(blockLimit).GetHighest(); blockGap.Last > gap.Last {

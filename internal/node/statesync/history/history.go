@@ -62,7 +62,7 @@ type Readiness interface {
 
 // Config holds the dependencies of a Keeper.
 type Config struct {
-	// These four are the keys of [sync] with the same names.
+	// These four are the keys of [sync]. Retention is retained_blocks, and the others have the same names.
 	ServeMiBPerSecond uint16
 	Retention         gaps.Retention
 	ColdDirectory     string
@@ -100,6 +100,8 @@ type Keeper struct {
 	// recordedLinker starts at hashes in the state, and storedLinker at stored blocks. They share no
 	// result, because the only evidence for a block below a gap may be a certificate of retired keys.
 	recordedLinker, storedLinker ancestorLinker
+	// unexecutedLinker starts at the ends of epochs and at certificates of the current one, and serves only heights above the head.
+	unexecutedLinker ancestorLinker
 	// adoptionMutex guards maxAdoptedHeight, above which the cold files may be of another history.
 	adoptionMutex    sync.Mutex
 	maxAdoptedHeight protocol.Height
@@ -112,7 +114,7 @@ type Keeper struct {
 // NewKeeper registers with config.Mesh, which must not run yet. reportProgress receives the heights of each attempt to backfill.
 func NewKeeper(config *Config, reportProgress func(doneCount, totalCount uint64)) *Keeper {
 	k := &Keeper{config: config, server: newServer(config), reportProgress: reportProgress, maxAdoptedHeight: math.MaxUint64}
-	k.recordedLinker, k.storedLinker = newAncestorLinker(k), newAncestorLinker(k)
+	k.recordedLinker, k.storedLinker, k.unexecutedLinker = newAncestorLinker(k), newAncestorLinker(k), newAncestorLinker(k)
 	k.orphans = orphanBackfill{
 		config: config, getPruneLimit: k.getPruneLimit, getGivenUpRanges: k.givenUp.Load,
 		warning: rate.Sometimes{Interval: historyWarnInterval}, orphanedHeights: make(map[bitcoin.Height]bool),
