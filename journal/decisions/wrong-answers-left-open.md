@@ -1,4 +1,4 @@
-# Three wrong answers that stay open
+# Four wrong answers that stay open
 
 ## Certificates of blocks that a restore has discarded
 
@@ -35,6 +35,20 @@ Take two external chains that differ only in whether an omitted block has an end
 | End anchors that are published again and again | Each past epoch would cost fees for ever, and the node would still answer until the next one. |
 
 The node already searches each omitted block [as soon as any source has it](../bugs/anchors/skipped-blocks-never-searched.md). `TestEndAnchorInABlockThatNoPeerHasSuspendsTheNode` is expected to fail.
+
+## Eighteen blocks that are dated ahead
+
+Take a current external chain, and the same blocks mined 2 hours before their timestamps, behind peers that have since stopped or that deliver them late. The node receives the same messages, and must answer only in the first case.
+The [rules on timestamps](../bugs/anchors/six-future-timestamps.md) therefore only move the number. One other source of time was considered, and not built.
+
+An ordinary anchor names a local block, whose timestamp honest validators signed before the anchor was mined. So it proves that its external block is not older, whatever the miners wrote.
+
+| Use of that proof | Why not |
+|---|---|
+| As the only evidence | It is complete. But a network with empty anchor wallets, or whose anchors are outbid for 90 minutes, could then start no node without `skip-end-scan`, and that command gives up the protection. |
+| With timestamps as the fallback | The miners who date their blocks ahead can also omit the anchors, so the fallback has the same gap. |
+
+`TestEighteenFutureTimestampsDoNotMakeAnOldTipRecent` is expected to fail.
 
 ## The logs of a lost reply to a poll
 
