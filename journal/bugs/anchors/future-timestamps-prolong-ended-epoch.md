@@ -20,6 +20,8 @@ Found by an independent model reviewer, by reading.
 
 **Left open,** and [fixed later](six-future-timestamps.md). Six in a row. Their headers are also those of a current chain that has resumed after a pause, so any rule that accepts such a chain after n blocks accepts n blocks dated ahead.
 
+**Elsewhere.** The node compares one other header timestamp with a clock, to recognize a peer that is still syncing. That limit is a day, to which 2 hours add little.
+
 **Cost.** After the external chain has paused for more than the period, a starting node waits for up to six blocks instead of two.
 
 **Tests.** ~~`TestFiveFutureTimestampsDoNotMakeAnOldTipRecent`~~. ~~`TestSixFutureTimestampsDoNotMakeAnOldTipRecent`~~ is expected to fail.

@@ -12,6 +12,8 @@ Beside pruned peers it never gets its first block. So after each failed attempt 
 
 **Rejected.** Moving the main scanner back at each start: beside pruned peers, every restart would need the command, and the scan would miss new end anchors meanwhile.
 
+**Elsewhere.** The scanner passes an unread block only in `omitIfWaived`. The scanner for missed blocks starts higher, but the main one still reads what that leaves out.
+
 **Cost.** Beside pruned peers, each attempt downloads the external headers and logs a warning. The interval doubles from 10 s to 6 hours.
 It also reads the held blocks again. Blocks that release 0.2.0 skipped left no record.
 

@@ -14,4 +14,6 @@
 
 **What remains.** If no index existed before the change, the earlier states expire after 1,024 more blocks.
 
+**Cost.** One step for each epoch within the duration, for each block. It was not measured.
+
 **Test.** `TestStateHistoryCoversItsDurationAcrossChangesOfTheBlockInterval`, and `TestHistoryIndexStartsAtTheFirstBlockThatNeedsIt`, which fails if the index starts only when the store opens.

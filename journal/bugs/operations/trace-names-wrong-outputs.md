@@ -10,4 +10,6 @@
 
 **Elsewhere.** A call has no other slice, and the interface no other `uint8` in a result.
 
+**Cost.** One copy of the ids for each traced call, only in a replay with that flag.
+
 **Test.** `TestTraceKeepsTheStoredIDsOfEachCall` and `TestTraceFormatsAListOfOutputs` fail without the fix.

@@ -8,6 +8,8 @@
 
 **Fix.** Each epoch discards the measurement. A follower measures again at its next certificate.
 
+**Elsewhere.** Every other use of the block interval asks the epoch. [`state.history`](../history/state-history-shrinks-after-interval-change.md) and the [pruned profile](../operations/pruned-profile-assumes-interval.md) did not.
+
 **Cost.** None measured.
 
 **Test.** `TestMeasuredIntervalEndsWithItsEpoch` fails without the fix.

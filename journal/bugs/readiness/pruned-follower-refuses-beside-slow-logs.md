@@ -14,6 +14,8 @@
 | A relay that prefers recent and matching replies | It must wait until it has finalized each named payload, and with f+1 slow logs no such quorum exists. |
 | Naming only the block | Execution can be 20 s behind the log, and a follower would notice a restore that much later. |
 
+**Elsewhere.** The quarantine of an absent validator also takes a pruned payload for a foreign one. That validator is released once its operator has emptied its disk, as the log advises.
+
 **Remaining.** Rules versions 1 and 2 record only the last 8,191 hashes, so an older reply still counts against the round there.
 
 **Cost.** 38 bytes in each signed reply of a round that serves a follower. Rounds between validators do not change.

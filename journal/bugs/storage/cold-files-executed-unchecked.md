@@ -11,6 +11,8 @@ The highest file that fails counts as unreadable, and is fetched from peers alon
 
 **Remaining.** If a gap or the end of the log follows the files, no hash exists to check them against. The node then still exits once a later block contradicts them. That was [fixed later](foreign-cold-files-before-a-gap.md).
 
+**Elsewhere.** Backfill also reads such files, and checks each payload and block against its hash, as it does a peer's reply.
+
 **Cost.** Two reads for each such file, once for each start that executes them.
 
 **Test.** `TestColdFilesOfADiscardedHistoryAreReplacedBeforeAnyIsExecuted`.

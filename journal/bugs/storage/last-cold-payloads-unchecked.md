@@ -10,6 +10,8 @@
 
 **Rejected.** Leaving those payloads out: they may be the last copy. The same check for files without acknowledgements: a validator signs 10 old blocks a second for one peer, so a day of blocks would take a day, during which the node takes no snapshot.
 
+**Elsewhere.** The search for a fork already stops at a verified payload. Backfill checks every item of a cold file against its hash.
+
 **Remaining.** Files that end below rules version 4 are still unchecked if the peers have pruned the next block. `TestColdPayloadsOfAnotherHistoryWithoutAcknowledgementsAreNotExecuted` is expected to fail.
 
 **Cost.** One more certificate for each of those payloads, and up to 16 s for each if a peer claims history that it does not serve.

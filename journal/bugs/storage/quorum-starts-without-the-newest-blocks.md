@@ -14,6 +14,8 @@
 **Fix.** They now only permit a [census](../../decisions/census.md): the validator waits for the height of every other one, and for the blocks up to there. `--absent` names exceptions.
 A validator that cannot get those blocks says whose backup to restore. No block is finalized meanwhile, so that step loses nothing.
 
+**Elsewhere.** Of the states of a log, only two skip the census and the rule for lost votes: one with a valid record, and one that this process began together with its epoch.
+
 **Cost.** A new network starts only once all validators have, and about 0.5 s later.
 
 **Changed tests.** `TestStoreOfAnEarlierReleaseIsAdoptedOnce` expects the record after the first write instead of in `Open`.
