@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -93,8 +94,13 @@ func (f retryingFS) RecordBackgroundError(cause error) { f.t.Logf("background jo
 
 func TestFailedDiskReadIsReportedAndNotCached(t *testing.T) {
 	initial, failures := newModel(modelSlotCount), &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
-	database := initial.openDatabase(t, newConfig(retryingFS{errorfs.Wrap(vfs.NewMem(), failures), t}))
+	config := newConfig(retryingFS{errorfs.Wrap(vfs.NewMem(), failures), t})
+	config.CacheBytes = blockCacheDivisor * (1 - 2*memTableBytes) // This leaves Pebble a cache of one byte, which keeps nothing of the preload.
+	database := initial.openDatabase(t, config)
 	defer database.Close()
+	// A read would share the error of a background job that is opening its table, even after failures.Off.
+	database.WaitForPreload()
+	require.Eventually(t, func() bool { return database.disk.Metrics().Table.InitialStatsCollectionComplete }, time.Minute, time.Millisecond)
 	failures.On()
 	require.ErrorAs(t, initial.compareSnapshot(database.GetHead()), new(errorfs.LabelledError))
 	failures.Off()
