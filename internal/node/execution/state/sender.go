@@ -17,11 +17,11 @@ type Sender struct {
 	IsDelegated bool
 }
 
-// GetSender is much cheaper than the same reads through an Overlay.
+// GetSender is much cheaper than the same reads through an Overlay. It caches only a sender with funds, which a block is about to read.
 func (s *Snapshot) GetSender(address common.Address) (sender Sender, err error) {
 	const usualLayerCount = 16
 	r := s.newReader(make([]*layer, 0, usualLayerCount)...)
-	err = r.version.checkReadable()
+	r.isUnpaid, err = true, r.version.checkReadable()
 	readField := func(kind wordKind) (value common.Hash) {
 		var key wordKey
 		key.setFields(kind, &address, &common.Hash{})
@@ -29,6 +29,10 @@ func (s *Snapshot) GetSender(address common.Address) (sender Sender, err error) 
 		return value
 	}
 	nonce, balance, codeHash := readField(kindNonce), readField(kindBalance), readField(kindCode)
+	if r.hasSkippedFill && balance != (common.Hash{}) {
+		r.isUnpaid = false
+		nonce, balance, codeHash = readField(kindNonce), readField(kindBalance), readField(kindCode)
+	}
 	sender.Nonce, sender.IsDelegated = abiword.ToUint64(nonce), codeHash != common.Hash{}
 	sender.Balance.SetBytes32(balance[:])
 	return sender, err

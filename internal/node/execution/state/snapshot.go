@@ -39,8 +39,12 @@ func (s *Snapshot) Height() protocol.Height { return s.head.Height }
 // ComputeRoot returns the commitment to the state.
 func (s *Snapshot) ComputeRoot() common.Hash { return s.head.Sum.ComputeDigest() }
 
-// NewOverlay returns an unmodified overlay on s.
-func (s *Snapshot) NewOverlay() *Overlay { return s.newReader().newOverlay() }
+// NewOverlay returns an unmodified overlay on s, for reads that no fee pays for.
+func (s *Snapshot) NewOverlay() *Overlay {
+	reader := s.newReader()
+	reader.isUnpaid = true
+	return reader.newOverlay()
+}
 
 // reader reads one state: its layers from the newest, then the cache, then the disk.
 type reader struct {
@@ -49,6 +53,9 @@ type reader struct {
 	version  *diskVersion
 	// runDiskRead is nil outside NewPrefetchOverlay.
 	runDiskRead func(read func())
+	// isUnpaid keeps what the reader gets from disk out of the caches, so that it evicts nothing that execution uses.
+	// Such a reader sets hasSkippedFill instead, and is not safe for concurrent use.
+	isUnpaid, hasSkippedFill bool
 }
 
 // newReader returns a reader of s with topLayers applied.
@@ -97,7 +104,11 @@ func (r *reader) readWord(key *wordKey, value *common.Hash) error {
 		return nil
 	}
 	decoded, err := r.readUncachedRecord(key)
-	if *value = decoded.value; err == nil && isCacheable {
+	switch *value = decoded.value; {
+	case err != nil || !isCacheable:
+	case r.isUnpaid:
+		r.hasSkippedFill = true
+	default:
 		r.database.words.fillWord(key, r.version.height, value)
 	}
 	return err
@@ -120,6 +131,8 @@ func (r *reader) readCode(key *wordKey, codeHash common.Hash) ([]byte, error) {
 	if decoded.value != codeHash {
 		return nil, errkind.Corruptf("stored code of %s has hash %s, expected %s", *key.getAddress(), decoded.value, codeHash)
 	}
-	r.database.codes.Add(codeHash, decoded.code)
+	if !r.isUnpaid {
+		r.database.codes.Add(codeHash, decoded.code)
+	}
 	return decoded.code, nil
 }

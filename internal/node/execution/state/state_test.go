@@ -110,7 +110,7 @@ var errWrongValue = errors.New("a read returned a wrong value and no error")
 
 // compareSnapshot returns errWrongValue or the error of a read.
 func (m model) compareSnapshot(snapshot *Snapshot) error {
-	overlay := snapshot.NewOverlay()
+	overlay := snapshot.newReader().newOverlay() // Unlike NewOverlay, it fills the cache.
 	isEqual := string(overlay.GetCode(contract)) == m.code
 	var firstRun [8]common.Hash
 	overlay.ReadSlots(contract, deriveSlot(0), firstRun[:])
