@@ -209,27 +209,10 @@ func (p *rpcProxy) postRequest(ctx context.Context, node *upstreamNode, forwarde
 		return attempt{err: err}
 	}
 	responses := decodeResponses(prefix)
-	ended := attempt{reply: io.MultiReader(bytes.NewReader(prefix), response.Body), responses: responses, responseByCall: forwarded.matchResponses(responses)}
-	switch {
-	case !slices.ContainsFunc(forwarded.calls, decidesOutcome):
-	case ended.hasError(isWalletError), len(responses) == 0 && !slices.ContainsFunc(forwarded.calls, func(call rpcCall) bool { return !decidesOutcome(call) }):
-		return attempt{err: errors.New("the reply is malformed, or has an error code of a wallet")}
-	case len(responses) > 0: // The wallet must decode the same values as the portal.
-		_, isBatch := splitMessage(prefix)
-		ended.reply = nodeRequest{isBatch: isBatch}.encodeReply(responses)
+	if forwarded.isForWallet {
+		return rebuildReply(forwarded, responses, len(prefix) == maxBufferedReplyBytes)
 	}
-	return ended
-}
-
-// decidesOutcome reports whether a false response to call can make the page misjudge a wallet's transaction. Such a response is short.
-func decidesOutcome(call rpcCall) bool {
-	return call.ID != nil && (call.Method == "eth_sendRawTransaction" || isNonceQuery(call))
-}
-
-// isWalletError reports whether err has a code of EIP-1193 with which a wallet says that it has sent nothing. No honest node uses them.
-func isWalletError(err error) bool {
-	reply, isReply := errors.AsType[*replyError](err)
-	return isReply && slices.Contains([]int{4001, 4100, 4200}, reply.Code)
+	return attempt{reply: io.MultiReader(bytes.NewReader(prefix), response.Body), responses: responses, responseByCall: forwarded.matchResponses(responses)}
 }
 
 // classifyHTTPError blames the user for a 4xx, and for a 503 in plain text, with which a node refuses a user above its share.

@@ -26,6 +26,8 @@ type nodeRequest struct {
 	nodeOffset   int
 	// isForOneNode is set by nodeOffsetHeader. Other nodes then confirm no nonce.
 	isForOneNode bool
+	// isForWallet is set if the user's whole request has a call that decidesOutcome.
+	isForWallet bool
 }
 
 // rpcCall is decoded as a node decodes it, so both see the same method.

@@ -44,6 +44,21 @@ func TestOneNodeCannotRaiseANonce(t *testing.T) {
 	}
 }
 
+func TestNodeCannotHideANonceFromThePortal(t *testing.T) {
+	const honest = `[{"jsonrpc":"2.0","id":1,"result":"0x1"},{"jsonrpc":"2.0","id":2,"result":"0x9"}]`
+	for name, lie := range map[string]string{
+		"another spelling of the id": `[{"id":1.0,"result":"0x3"},{"id":2,"result":"0x9"}]`,
+		"a second response":          `[{"id":1.0,"result":"0x3"},{"id":1,"result":"0x1"},{"id":1,"result":"0x3"},{"id":2,"result":"0x9"}]`,
+		"padding":                    `[{"id":1,"result":"0x3"},` + strings.Repeat(" ", maxBufferedReplyBytes) + `{"id":2,"result":"0x9"}]`,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := newFakeNetwork(t, fakeNode{}, fakeNode{}, fakeNode{})
+			network.proxy.client.Transport = scriptedNodes{map[string]string{"0": lie, "1": honest, "2": honest}, make(chan string, 100)}
+			require.JSONEq(t, honest, network.postBody(encodeBatch(encodeCall(1, "eth_getTransactionCount", "0x01"), encodeCall(2, "eth_blockNumber", ""))), name)
+		})
+	}
+}
+
 // changingNetwork answers as before until changeTime, and then as after.
 type changingNetwork struct {
 	before, after *fakeNetwork

@@ -73,6 +73,7 @@ func (p *rpcProxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	whole := nodeRequest{body: body, route: routeAnyNode, forwardedFor: listForwarders(request), nodeOffset: int(offset) % len(p.nodes)}
 	whole.isForOneNode = request.Header.Get(nodeOffsetHeader) != ""
 	whole.calls, whole.isBatch = decodeCalls(body)
+	whole.isForWallet = slices.ContainsFunc(whole.calls, decidesOutcome)
 	// A healthy node holds a synchronous send too, so its silence shows nothing that would justify the slot of an abandoned one.
 	if clientCtx, isLimited := ctx.Value(clientContextKey{}).(context.Context); isLimited && slices.ContainsFunc(whole.calls, isSynchronousSend) {
 		defer context.AfterFunc(clientCtx, cancel)()

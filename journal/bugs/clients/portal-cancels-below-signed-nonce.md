@@ -10,8 +10,8 @@
 
 Saying "outcome not verified" whenever the signed bytes are missing was rejected. The borrower would find no debt, and repeat the loan all the same.
 
-**Elsewhere.** `eth_fillTransaction` has the same check. The portal encodes such replies again, so that a node cannot hide a value from it by padding or by the case of a key.
+**Elsewhere.** `eth_fillTransaction` has the same check. The first fix skipped a response whose id it could not match, and a second tester passed it with the id `1.0`. The portal now rebuilds such a reply from the request's calls, and treats a missing response, or a reply of 1 MiB, as a failure of the node.
 
 **Cost.** Each query of a nonce goes to all nodes, and takes 3 s if no other confirms it. A wallet with another RPC URL, or a portal with one node, is protected only if a node shows the signed transaction.
 
-**Tests.** `TestOneNodeCannotRaiseANonce`, `TestNonceOfAPendingTransactionIsReturnedOnceAnotherNodeHasReachedIt`, and "keeps waiting after a cancellation whose nonce is below the signed one" in `internal/portal/browser/faults.test.ts`.
+**Tests.** `TestOneNodeCannotRaiseANonce`, `TestNodeCannotHideANonceFromThePortal`, `TestNonceOfAPendingTransactionIsReturnedOnceAnotherNodeHasReachedIt`, and "keeps waiting after a cancellation whose nonce is below the signed one" in `internal/portal/browser/faults.test.ts`.
