@@ -106,7 +106,8 @@ func (v *validator) wireMesh(e *epoch) (err error) {
 	e.roster = v.locator.GetRoster(e.network)
 	config := p2p.Config{Network: e.network, Identity: e.keys.Identity, Logger: v.getLogger("p2p"), Hooks: v.hooks.Mesh}
 	if e.isFollower() {
-		e.self, config.PeerAddresses = p2p.GetFollowerSelf(e.network), v.config.listUpstreamAddresses(e.roster)
+		e.self = p2p.GetFollowerSelf(e.network)
+		config.PeerAddresses, config.FallbackPeers = v.config.selectUpstreams(e.network.Epoch(), e.roster)
 	} else {
 		e.self, config.PeerAddresses, config.FollowerKeys = e.signer.Index(), e.roster.Addresses, v.config.Follower.AllowedKeys
 		config.SourceKeys = v.omitRefusedKeys(epochs.ListFormerKeys(e.network))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // FollowerConfig configures either end of the links between validators and followers. A follower is a
@@ -60,18 +61,25 @@ func (c FollowerConfig) checkRefusedKeys() error {
 	return nil
 }
 
-// listUpstreamAddresses returns the p2p.Config.PeerAddresses of a follower. If roster has no upstream name, it dials every validator.
-func (c Config) listUpstreamAddresses(roster epochs.Roster) []string {
-	addresses := make([]string, len(roster.Addresses))
+// selectUpstreams returns the p2p.Config.PeerAddresses and FallbackPeers of a follower in epoch. If roster has no upstream name, it dials
+// every validator. A change can also leave only upstreams that refuse its key, so after epoch 0 the other validators are fallbacks.
+func (c Config) selectUpstreams(epoch quorum.Epoch, roster epochs.Roster) (addresses []string, fallbackPeers []quorum.ValidatorIndex) {
+	addresses = make([]string, len(roster.Addresses))
 	for index, name := range roster.Names {
 		if slices.Contains(c.Follower.Upstream, name) {
 			addresses[index] = roster.Addresses[index]
+		} else {
+			fallbackPeers = append(fallbackPeers, quorum.ValidatorIndex(index))
 		}
 	}
-	if cmp.Or(addresses...) == "" {
-		return roster.Addresses
+	switch {
+	case cmp.Or(addresses...) == "":
+		return roster.Addresses, nil
+	case epoch == 0:
+		return addresses, nil
+	default:
+		return roster.Addresses, fallbackPeers
 	}
-	return addresses
 }
 
 // getListenAddress defaults to the port in the change for a configured follower that has become a validator.

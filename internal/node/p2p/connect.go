@@ -128,7 +128,7 @@ func (b *dialBackoff) waitForRetry(ctx context.Context) {
 // dialUntilConnected returns nil if ctx ends or the mesh is retired first. Both lanes have one address, so only one
 // of them retries, and the other dials again when that has connected.
 func (m *Mesh) dialUntilConnected(ctx context.Context, peer *peer, lane lane, backoff *dialBackoff) *tls.Conn {
-	for isRetry := false; ctx.Err() == nil && !m.isRetired.Load(); isRetry = true {
+	for isRetry := false; m.waitUntilNeeded(ctx, peer); isRetry = true {
 		connection, err := m.dialPeer(ctx, peer.index, lane)
 		if err == nil || ctx.Err() != nil {
 			return connection

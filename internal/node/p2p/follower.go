@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
@@ -57,6 +59,18 @@ func (c Config) validateFollowers() error {
 		}
 	}
 	return nil
+}
+
+// waitUntilNeeded reports whether the mesh still dials. For one of Config.FallbackPeers, it first waits until no other validator
+// is connected after maxRetryDelay, in which those have had an attempt.
+func (m *Mesh) waitUntilNeeded(ctx context.Context, peer *peer) bool {
+	isPreferred := func(index quorum.ValidatorIndex) bool { return !slices.Contains(m.config.FallbackPeers, index) }
+	for !isPreferred(peer.index) && concurrency.Sleep(ctx, maxRetryDelay) && !m.isRetired.Load() {
+		if !slices.ContainsFunc(m.ListConnectedPeers(), isPreferred) {
+			break
+		}
+	}
+	return ctx.Err() == nil && !m.isRetired.Load()
 }
 
 // permitsPeer reports whether the peer of l may use a channel or service.

@@ -15,11 +15,12 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-func newFollowerCluster(t *testing.T) (cluster *p2ptest.Cluster, follower, upstream *p2p.Mesh) {
+func newFollowerCluster(t *testing.T, fallbackPeers ...quorum.ValidatorIndex) (cluster *p2ptest.Cluster, follower, upstream *p2p.Mesh) {
 	cluster, keys := newCluster(t, 2), protocol.DeriveValidatorKeys([32]byte{0xf0})
 	upstreamConfig, followerConfig := cluster.GetConfig(1), cluster.GetConfig(1)
 	upstreamConfig.FollowerKeys = append(upstreamConfig.FollowerKeys, keys.Validator().IdentityKey)
 	followerConfig.Self, followerConfig.Identity = p2p.GetFollowerSelf(followerConfig.Network), keys.Identity
+	followerConfig.FallbackPeers = fallbackPeers
 	follower, err := p2p.New(followerConfig)
 	require.NoError(t, err)
 	upstream, err = p2p.New(upstreamConfig)
@@ -98,4 +99,22 @@ func TestRequestOfAFollowerOvertakesItsQueuedMessages(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, int(reply[0]), messageCount*2/3, "messages that the validator read before the request")
 	require.Eventually(t, func() bool { return receivedCount.Load() == messageCount }, testTimeout, time.Millisecond)
+}
+
+// Only validator 1 lists the follower's key.
+func TestFollowerWhoseUpstreamRefusesItConnectsToAFallback(t *testing.T) {
+	t.Parallel()
+	cluster, follower, _ := newFollowerCluster(t, 1)
+	startFollower(t, cluster, follower)
+	require.Equal(t, []quorum.ValidatorIndex{1}, follower.ListConnectedPeers())
+}
+
+func TestFallbackIsNotNeededWhileAnUpstreamIsConnected(t *testing.T) {
+	t.Parallel()
+	cluster, follower, _ := newFollowerCluster(t, 0)
+	startFollower(t, cluster, follower)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.True(t, follower.WaitUntilNeeded(t.Context(), 1))
+	require.False(t, follower.WaitUntilNeeded(ctx, 0))
 }

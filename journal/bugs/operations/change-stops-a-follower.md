@@ -8,6 +8,9 @@
 
 **Fix.** The reply to a probe has the validator's allowed keys, and those of them that are connected. `check`, `sign` and `submit` refuse a change unless a new validator lists each key that is connected to a departing one. `--give-up followers` overrides that, so a lying validator cannot prevent its removal.
 
+**Second find.** An independent model tester replaced an upstream under the same name. Another validator listed the key, so the checks passed, but the follower dialed the others only if none of its names remained.
+After a change it now dials them within a second whenever no upstream is connected. `TestFollowerFallsBackToTheOtherValidatorsAfterAChange` and `TestFollowerWhoseUpstreamRefusesItConnectsToAFallback` cover that, and the tester's script passes in both variants.
+
 **Rejected.** Letting the new validators inherit the keys. Each operator decides whom a validator serves, and a validator that is removed for its leaked key could then admit anyone.
 Comparing the allowed keys alone: the entry of a follower that no longer exists would block the change.
 
