@@ -9,6 +9,7 @@ These were written before each run.
 | 52 | One machine cannot give a validator 4 cores of its own and more than 48 peers, which is where payloads travel through relays. What do the leader and a voter compute at 3,000 and 9,000 tx/s, and which traffic and which complaints end the terms in an overload? |
 | 52 | One shared host is too noisy to show what yielding the cores gains, and has no links whose cost grows with the number of blocks. What do that change and blocks of 50 ms gain, and what do they cost at the peak? |
 | 150 | The leader's traffic, the votes and the liars' chance to lead grow with the number of validators, and three earlier repairs passed on fewer and failed there. Do the changes hold the peak in an overload and beside costly leaders? How do they compare with 0.2.0 on the same machines? |
+| 52, then 3 times 16 | The later repairs of admission, acknowledgements and the order counter were chosen in the simulator. Does the peak still hold on real machines? And do `lying-leaders.toml` and `failover.toml` pass once each of 16 validators has the 4 cores that one machine cannot give it? |
 
 ## Method
 
