@@ -16,7 +16,7 @@ Found by a model, in a run of `catchup-full.toml` on seven machines.
 
 **The restart after a reorg** was [fixed earlier](restart-after-reorg-rebuilds-script-index.md). That fix needs the bodies and outputs above the fork, which pruning now keeps for it.
 
-**Remaining.** A build still keeps the replaced tables of the output index during its scan, at most one copy of it. While a build is deferred, clients' queries by address fail with a retryable error. Nothing ran at full size.
+**Remaining.** A build still keeps the replaced tables of the output index during its scan, at most one copy of it. While a build is deferred, clients' queries by address fail with a retryable error. The runs at full size found [further causes](undo-files-fill-the-disk.md).
 
 **Cost.** Up to 768 more bodies with the default window, and their spent outputs, while a reader lags.
 
