@@ -166,6 +166,14 @@ func TestScenarioReplayOfALocalGapEndsWhileAnchorsAreOrphaned(t *testing.T) {
 	})
 }
 
+func TestScenarioReplayExecutesQueriesByAddress(t *testing.T) {
+	runScenario(t, "catchup-one-machine", 4, "dataset={deposits=1000, claimable_deposits=500}", "load.queries.per_transaction=21", "warm_up=1s", "duration=14s",
+		`required_checks=["agreement", "no_loss", "query_answers", "script_answers"]`, `window=[{name="all", max={unanswered_count=0, unsent_count=0}}]`,
+		`external={block_interval="500ms", transactions_per_block=10}`,
+		`fault=[{kind="rejoin", at="1s", duration="8s", group="returning", route="replay"}, {kind="gap", at="3s", duration="3s", blocks=120},`+
+			` {kind="hostile_transactions", transactions="address_queries", at="1s", duration="12s", rate=12, wallets=4, tip_factor=1, min={executed_count=1}}]`)
+}
+
 func TestScenarioCustodyPaysOnceAndKeepsProofsThroughNewDisks(t *testing.T) {
 	runScenario(t, "custody", 4)
 }

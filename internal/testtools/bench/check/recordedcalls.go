@@ -8,10 +8,16 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-var getConfirmationsSelector = crypto.Keccak256([]byte("getConfirmations(bytes32)"))[:4]
+var (
+	getConfirmationsSelector = crypto.Keccak256([]byte("getConfirmations(bytes32)"))[:4]
+	getBalanceSelector       = crypto.Keccak256([]byte("getBalance(bytes32,uint32)"))[:4]
+)
 
-// countRecordedQueries returns the number of queries of the view that transaction records.
+// countRecordedQueries returns the number of queries of the view that transaction records, or calls directly.
 func (c *contractChecker) countRecordedQueries(transaction *userTransaction) uint64 {
+	if to := transaction.signed.To(); to != nil && *to == systemAddress && bytes.HasPrefix(transaction.signed.Data(), getBalanceSelector) {
+		return 1
+	}
 	if bytes.HasPrefix(findRecordedInput(transaction, systemAddress), getConfirmationsSelector) {
 		return 1
 	}
