@@ -68,7 +68,7 @@ func TestSendWithoutAnyReplyHasAnUnknownOutcome(t *testing.T) {
 
 func TestNodeCannotMakeAWalletReportASendAsDeclined(t *testing.T) {
 	for _, member := range []string{
-		`"error":{"code":4001}`, `"error":{"code":4100}`, `"error":{"code":4200}`, `"error":{"code":4001,"Code":4}`,
+		`"error":{"code":4001}`, `"error":{"code":4100}`, `"error":{"code":4200}`, `"error":{"code":5000}`, `"error":{"code":4001,"Code":4}`,
 		strings.Repeat(" ", maxBufferedReplyBytes) + `"error":{"code":4001}`,
 	} {
 		synctest.Test(t, func(t *testing.T) {

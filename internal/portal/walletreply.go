@@ -15,10 +15,11 @@ func decidesOutcome(call rpcCall) bool {
 	return call.ID != nil && (call.Method == "eth_sendRawTransaction" || isNonceQuery(call))
 }
 
-// isWalletError reports whether err has a code of EIP-1193 with which a wallet says that it has sent nothing. No honest node uses them.
+// isWalletError reports whether err has a positive code that no honest node uses. With some of those, such as 4001 and 5000,
+// a wallet says that it has sent nothing.
 func isWalletError(err error) bool {
 	reply, isReply := errors.AsType[*replyError](err)
-	return isReply && slices.Contains([]int{4001, 4100, 4200}, reply.Code)
+	return isReply && reply.Code > 0 && !slices.Contains([]int{pinapi.CodeReverted, pinapi.CodeReceiptTimeout, pinapi.CodeNotReady, pinapi.CodeHistoryPruned}, reply.Code)
 }
 
 // rebuildReply returns an attempt with exactly one response for each call of request that has an id, or else a failed one.

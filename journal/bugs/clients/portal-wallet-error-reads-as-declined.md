@@ -6,7 +6,7 @@
 
 **Cause.** After four error codes, viem's `sendTransaction` repeats the request as `wallet_sendTransaction`. The wallet refused that with 4200, which the page took as proof that nothing was sent. A node could also reply 4001 itself, which a wallet may pass on.
 
-**Fix.** The page sends one `eth_sendTransaction` itself. The portal treats a node's reply with 4001, 4100 or 4200 as lost, so the wallet gets another node's reply or an unknown outcome.
+**Fix.** The page sends one `eth_sendTransaction` itself. The portal treats a reply with any positive code that nodes do not use as lost, so the wallet gets another node's reply or an unknown outcome. A list of the three codes of EIP-1193 was not enough: a second tester found that viem converts 5000 to 4001.
 
 **Elsewhere.** The cancellation used the same function of viem.
 
