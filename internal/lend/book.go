@@ -73,6 +73,12 @@ func (r *Reader) ListPositionPage(ctx context.Context, startIndex int) ([]Positi
 	return r.listPositions(ctx, startIndex, PositionPageLength)
 }
 
+// HasPosition reports whether the list of positions has one at index.
+func (r *Reader) HasPosition(ctx context.Context, index int) (bool, error) {
+	positions, err := r.listPositions(ctx, index, 1)
+	return len(positions) > 0, err
+}
+
 // listPositions splits a range that exceeds the gas limit of a call, as one with many migrations can.
 func (r *Reader) listPositions(ctx context.Context, startIndex, count int) (positions []Position, _ error) {
 	input := lendBinding.PackListPositions(big.NewInt(int64(startIndex)), big.NewInt(int64(count)))

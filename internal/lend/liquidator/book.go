@@ -51,9 +51,12 @@ func (l *loan) updateTotals() {
 
 // book is a copy of the contract's loans, which follows its events. A continuous sweep over all positions
 // corrects what no event shows: interest, deposits that a reorg or a theft has removed, and logs that a node has omitted.
+//
+// It reads from one node at a time, and no reply can prolong that node's turn beyond a sweep of twice the book's length.
 type book struct {
-	reader        *lend.Reader
-	loanByAccount map[common.Address]*loan
+	verifiedReader *lend.Reader
+	reader         *lend.Reader
+	loanByAccount  map[common.Address]*loan
 	// staleAccounts holds the accounts whose positions must be read again.
 	staleAccounts map[common.Address]bool
 	// evictionChecks has only accounts whose debt is uncovered.
@@ -63,12 +66,14 @@ type book struct {
 	isLoaded bool
 	// sweepIndex is the next position of the sweep, which reads sweepPageCount pages in each step.
 	sweepIndex, sweepPageCount int
-	eventTimeout               time.Duration
+	// provenLength is a lower bound of the number of positions, from a verified receipt.
+	provenLength int
+	eventTimeout time.Duration
 }
 
-func newBook(reader *lend.Reader) *book {
+func newBook(c *lend.Client) *book {
 	return &book{
-		reader: reader, sweepPageCount: defaultSweepPageCount, eventTimeout: defaultEventTimeout,
+		reader: c.Reader, verifiedReader: c.NewVerifiedReader(), sweepPageCount: defaultSweepPageCount, eventTimeout: defaultEventTimeout,
 		loanByAccount: make(map[common.Address]*loan), staleAccounts: make(map[common.Address]bool), evictionChecks: make(map[common.Address]evictionCheck),
 	}
 }
@@ -91,7 +96,14 @@ func (b *book) updateLoans(ctx context.Context, minHeight uint64) error {
 			return err
 		}
 	}
-	return b.readStaleAccounts(ctx)
+	// The events can name any number of accounts. Those that are not read in time stay stale.
+	readCtx, cancel := context.WithTimeout(ctx, b.eventTimeout)
+	defer cancel()
+	if err := b.readStaleAccounts(readCtx); err == nil || readCtx.Err() == nil {
+		return err
+	}
+	b.reader.PreferNextNode()
+	return ctx.Err()
 }
 
 // followEvents clears isLoaded if the node has pruned the events that b lacks, or if they take longer than eventTimeout.
@@ -107,6 +119,8 @@ func (b *book) followEvents(ctx context.Context, minHeight uint64) error {
 		err = b.reader.VisitPositionChanges(eventCtx, b.height+1, height, b.applyChange)
 		if client.IsPruned(err) || (err != nil && eventCtx.Err() != nil) {
 			b.isLoaded, b.sweepIndex = false, 0
+			b.reader.PreferNextNode()
+			return b.followEvents(ctx, minHeight)
 		} else if err != nil {
 			return err
 		}
@@ -188,5 +202,19 @@ func (b *book) advanceSweep(ctx context.Context) (hasEnded bool, _ error) {
 			}
 		}
 	}
-	return false, nil
+	return b.endInventedSweep(ctx)
+}
+
+// endInventedSweep ends a sweep that has passed the end of the true book. It needs a transaction each time the length doubles.
+func (b *book) endInventedSweep(ctx context.Context) (hasEnded bool, _ error) {
+	if b.sweepIndex < 2*b.provenLength {
+		return false, nil
+	}
+	exists, err := b.verifiedReader.HasPosition(ctx, b.sweepIndex-1)
+	if exists {
+		b.provenLength = b.sweepIndex
+	} else if err == nil {
+		b.sweepIndex = 0
+	}
+	return b.sweepIndex == 0, err
 }

@@ -8,7 +8,7 @@ import (
 
 // ShortenSweep must precede the first round. It returns the number of positions that each later round reads.
 func (l *Liquidator) ShortenSweep() int {
-	l.book = newBook(l.Client.Reader)
+	l.book = newBook(l.Client)
 	l.book.sweepPageCount = readerCount
 	return readerCount * lend.PositionPageLength
 }

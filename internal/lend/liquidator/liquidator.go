@@ -64,16 +64,21 @@ type round struct {
 }
 
 // RunRound implements service.Loop.RunRound. It seizes deposits, from the worst position on, until no further seizure is possible.
-func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
+func (l *Liquidator) RunRound(ctx context.Context) (_ service.Report, err error) {
+	defer func() {
+		if err != nil {
+			l.Client.PreferNextNode()
+		}
+	}()
 	if l.book == nil {
-		l.book = newBook(l.Client.Reader)
+		l.book = newBook(l.Client)
 	}
 	// Each node serves one whole sweep in turn, so none can hide a position or the price for longer.
 	if l.book.isLoaded && l.book.sweepIndex == 0 {
 		l.Client.PreferNextNode()
 	}
 	startTime, wasLoaded, lastHeight := time.Now(), l.book.isLoaded, l.book.height
-	err := l.book.updateLoans(ctx, l.receiptHeight)
+	err = l.book.updateLoans(ctx, l.receiptHeight)
 	if err == nil && wasLoaded {
 		_, err = l.book.advanceSweep(ctx)
 	}
@@ -185,6 +190,9 @@ func (r *round) sendSeizures(ctx context.Context, p *plan) error {
 	for index, receipt := range receipts {
 		r.recordOutcome(receipt, owners[:len(batches[index])], refusalCounts)
 		owners = owners[len(batches[index]):]
+	}
+	if r.seizureCount == previousCount { // The node may invent a new loan for each plan.
+		r.Client.PreferNextNode()
 	}
 	r.Logger.Info("sent seizures", "block", r.receiptHeight, "transactions", len(receipts), "seized", r.seizureCount-previousCount, "refusals", refusalCounts)
 	return nil

@@ -1,6 +1,7 @@
 package liquidator_test
 
 import (
+	"context"
 	"math/big"
 	"slices"
 	"strings"
@@ -179,17 +180,27 @@ func (f *fixture) addEmptyPositions(count int) {
 
 // The sweep needs two rounds for this book, and the borrowers are in its second part.
 func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
-	f := newFixture(t)
-	f.openLoan(0, 30_000, coin)
-	f.fundLiquidator(100_000)
-	f.setPrice(35_000)
-	group := f.NewGroupWithLiar(lendtest.Lies{ResultsByView: map[string][]any{"getPrice": {lend.NewAmount(50_000), uint64(0)}}}, 1)
-	f.liquidator.Client = lend.NewClient(group, f.operator.Deployment, f.Accounts[0].Key)
-	for range 2 {
-		_, err := f.liquidator.RunRound(t.Context())
-		require.NoError(t, err)
+	emptyPosition := contracts.PositionView{Debt: new(big.Int), DebtLimit: new(big.Int), BadDebt: new(big.Int)}
+	for name, page := range map[string][]any{
+		"true pages":    nil,
+		"endless pages": {make([]common.Address, lend.PositionPageLength), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength)},
+		"invalid pages": {make([]common.Address, lend.PositionPageLength+1), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength+1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.openLoan(0, 30_000, coin)
+			f.fundLiquidator(100_000)
+			f.setPrice(35_000)
+			lies := lendtest.Lies{ResultsByView: map[string][]any{"getPrice": {lend.NewAmount(50_000), uint64(0)}, "listPositions": page}}
+			f.liquidator.Client = lend.NewClient(f.NewGroupWithLiar(lies, 1), f.operator.Deployment, f.Accounts[0].Key)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // It only ends a stuck test.
+			defer cancel()
+			_, _ = f.liquidator.RunRound(ctx)
+			_, err := f.liquidator.RunRound(ctx)
+			require.NoError(t, err)
+			f.requireDepositCounts(0)
+		})
 	}
-	f.requireDepositCounts(0)
 }
 
 func TestFloodOfEventsCausesAReadOfTheWholeBook(t *testing.T) {
