@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
@@ -14,6 +15,7 @@ import (
 var (
 	errConflictingEnd = errkind.Unavailablef("the end contradicts the blocks of this node")
 	errDiscardedEnd   = errkind.Unavailablef("no restored validator has supplied the end")
+	errForeignEnd     = errkind.Unavailablef("the end is older than the epoch that it would end")
 )
 
 // Restore describes an operator's permission to vote from a backup.
@@ -95,7 +97,7 @@ func (s *Service) hasRunningValidator(offered *protocol.Network) bool {
 	}
 	indexes := slices.DeleteFunc(listValidators(offered), func(index quorum.ValidatorIndex) bool {
 		ownIndex := findIdentityKey(s.config.Network, offered.Validators[index].IdentityKey)
-		return ownIndex >= 0 && slices.Contains(s.config.Restore.AbsentPeers, quorum.ValidatorIndex(ownIndex))
+		return ownIndex >= 0 && s.config.Restore != nil && slices.Contains(s.config.Restore.AbsentPeers, quorum.ValidatorIndex(ownIndex))
 	})
 	for _, claim := range s.surveyValidators(offered, addresses, indexes) {
 		if claim.runsEpoch(offered) {
@@ -113,26 +115,43 @@ func (c *conflict) containsEnds(ends []*protocol.EpochEnd) bool {
 }
 
 // resolveConflicts ends Run at the first conflict, unless this epoch has a running quorum and the conflict's last epoch cannot have one.
+// A node that is not current answers nothing, so it waits for its validators while only they can decide that.
 func (s *Service) resolveConflicts(ctx context.Context) {
-	for resolved := (*conflict)(nil); ; {
+	var (
+		resolved, surveyed *conflict
+		surveyTime         time.Time
+	)
+	for {
 		latest, err := s.conflict.WaitUntil(ctx, func(latest *conflict) bool { return latest != resolved })
 		if err != nil {
 			return
 		}
 		_, isCurrent := s.config.GetProgress()
-		last, running := latest.epochs[len(latest.epochs)-1], s.config.Mesh.ListConnectedPeers()
+		network, last, running := s.config.Network, latest.epochs[len(latest.epochs)-1], s.config.Mesh.ListConnectedPeers()
 		if s.config.isValidator() {
 			running = append(running, s.config.Self)
 		}
-		switch hasQuorum := len(running) >= s.config.Network.ValidatorSet.Quorum(); {
-		case hasQuorum && intersectsEveryQuorum(s.config.Network, running, last),
-			s.config.Restore == nil && s.isDenied(make(survey), latest.epochs): // A follower is connected only to its upstreams.
+		hasQuorum := len(running) >= network.ValidatorSet.Quorum()
+		isDiscarded, isFatal := hasQuorum && intersectsEveryQuorum(network, running, last), hasQuorum || isCurrent
+		// A follower is connected only to its upstreams, and a node without a restore may itself hold the discarded blocks.
+		if !isDiscarded && s.config.Restore == nil && (isFatal || latest != surveyed || time.Since(surveyTime) >= denialValidity) {
+			isDiscarded = s.isDenied(make(survey), latest.epochs)
+			isFatal = isFatal || !intersectsEveryQuorum(network, listValidators(network), last) || !isDiscarded && s.hasRunningValidator(last)
+			surveyed, surveyTime = latest, time.Now()
+			if !isDiscarded && !isFatal {
+				s.denialWarnings.Do(func() {
+					s.config.Logger.Warn("waiting for a quorum of validators, because an offered change contradicts the blocks of this node", "error", latest.err)
+				})
+			}
+		}
+		switch {
+		case isDiscarded:
 			resolved = latest
 			s.warnOfDiscardedChange(latest.epochs)
-		case hasQuorum || isCurrent || s.config.Restore == nil:
+		case isFatal:
 			s.reportFailure(latest.err)
 			return
-		case !concurrency.Sleep(ctx, endPollInterval): // The node answers nothing until more validators connect.
+		case !concurrency.Sleep(ctx, endPollInterval):
 			return
 		}
 	}

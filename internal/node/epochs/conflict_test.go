@@ -2,6 +2,7 @@ package epochs
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"testing"
@@ -98,6 +99,49 @@ func TestEndBeforeTheFirstBlockAfterARestoreNeedsARestoredSource(t *testing.T) {
 			require.Equal(t, test.isAdopted, getLatestEpoch(restored) == 1)
 		})
 	}
+}
+
+// No validator has a record of a restore, as after a replaced disk. The first one starts alone.
+func TestStartingValidatorWithAConflictWaitsUnlessTheOfferedEpochRuns(t *testing.T) {
+	for _, isOfferedEpochRunning := range []bool{false, true} {
+		t.Run(fmt.Sprint(isOfferedEpochRunning), func(t *testing.T) {
+			t.Parallel()
+			first, addresses, warnings := protocoltest.NewFixture(t, 4), reserveAddresses(t, 4), make(warningWriter, 2)
+			ends := listPreviousEnds(first.EndEpoch(t, 5, first.Keys, setAddresses(addresses)))
+			startValidator := func(index int, logger *slog.Logger) (*Service, <-chan error) {
+				s := newRestoredService(t, first, index, addresses)
+				s.config.Restore, s.config.Logger = nil, logger
+				return s, startService(t, s)
+			}
+			if isOfferedEpochRunning {
+				startPublicService(t, newService(t, first.Network, ends, first.Keys[3], 3, addresses))
+			}
+			s, result := startValidator(0, warnings.newLogger())
+			require.ErrorIs(t, s.appendEnds(ends...), errConflictingEnd)
+			if isOfferedEpochRunning {
+				require.ErrorIs(t, <-result, errkind.ErrIrreplaceable)
+				return
+			}
+			select {
+			case err := <-result:
+				require.Fail(t, "the validator has stopped", err)
+			case warning := <-warnings:
+				require.Contains(t, warning, "waiting for a quorum")
+			}
+			startValidator(1, discardLogger)
+			startValidator(2, discardLogger)
+			require.Contains(t, <-warnings, "ignoring a change")
+		})
+	}
+}
+
+func TestEndOfADiscardedEpochWithTheSameNumberAndKeysIsNoConflict(t *testing.T) {
+	first := protocoltest.NewFixture(t, 4)
+	discarded := first.EndEpoch(t, 5, first.Keys).EndEpoch(t, 9, protocoltest.DeriveKeys(10, 4))
+	last := first.Network.GetParentPayload().NewLastChild(discarded.Network.GetParentPayload().Timestamp+1, first.SignChange(first.Keys))
+	s := newService(t, first.Network, []*protocol.EpochEnd{first.SignEnd(last.Seal(), nil)}, first.Keys[0], 0, reserveAddresses(t, 4))
+	require.ErrorIs(t, s.appendEnds(discarded.Network.PreviousEnd), errForeignEnd)
+	require.Nil(t, s.conflict.Load())
 }
 
 // The first end arrives from a newer backup while the offer of both is on its way.

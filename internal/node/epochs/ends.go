@@ -74,6 +74,10 @@ func (s *Service) appendEndsFrom(isOutsider bool, ends []*protocol.EpochEnd) err
 }
 
 func (s *Service) storeEnd(current *offer, next *protocol.Network, laterEnds []*protocol.EpochEnd) error {
+	// A change after a restore can reuse the number and the keys of a discarded epoch, whose end then verifies too.
+	if next.GetParentPayload().Timestamp < s.config.Network.Epochs.Latest().Load().GetParentPayload().Timestamp {
+		return errForeignEnd
+	}
 	if err := CheckLog(next, s.config.Finalized.Load()); err != nil {
 		s.conflict.Store(&conflict{current.listEpochs(next, laterEnds), err})
 		return errConflictingEnd
