@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -36,7 +37,9 @@ func (s *Syncer) maySkipBlocks(ctx context.Context) bool {
 		guard.position, guard.advancedAt = position, time.Now()
 	}
 	executedHeight := s.getExecutedHeight()
-	if s.History.ArePeersRetaining(ctx, guard.startHeight, executedHeight) || (!s.History.IsPayloadStored(executedHeight+1) && s.History.PollUnservedHeight(ctx) > executedHeight && !s.History.AdoptColdPayloads(ctx)) {
+	// A peer that is less than MinSnapshotLag behind takes no snapshot, so it will execute the later blocks.
+	skipped := gaps.Range{First: executedHeight + 1, Last: max(s.config.Readiness.GetHeights().Network, executedHeight+1+MinSnapshotLag) - MinSnapshotLag}
+	if s.History.ArePeersRetaining(ctx, guard.startHeight, skipped) || (!s.History.IsPayloadStored(executedHeight+1) && s.History.PollUnservedHeight(ctx) > executedHeight && !s.History.AdoptColdPayloads(ctx)) {
 		guard.refusedSince = time.Time{}
 		return true
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/gaps"
 	"github.com/pinchain/pinchain/internal/node/statesync/snapshot"
+	"github.com/pinchain/pinchain/internal/node/statesync/statesynctest"
 	"github.com/pinchain/pinchain/internal/protocol"
 )
 
@@ -49,6 +50,9 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	}
 	require.False(t, maySkip(0, 512, 512, 512), "the peers will prune the blocks, and still serve them")
 	require.True(t, maySkip(0, 10, 10, 10), "no node has the next payload")
+	require.False(t, maySkip(0, 0, 512, 512), "the only claim may be false, and the other peers still serve the next payload")
+	require.True(t, maySkip(0, 0, 0, 512))
+	require.True(t, maySkip(0, 0, 10, 10), "replay would depend on the claimant too")
 
 	hasPayloads = true
 	require.False(t, maySkip(0, 10, 10, 10))
@@ -58,4 +62,22 @@ func TestSkipNeedsPeersThatRetainAsMuchAsThisNode(t *testing.T) {
 	require.False(t, maySkip(0, 0, 10, 10), "the only claim may be false")
 	require.True(t, maySkip(0, 0, 0, 10))
 	require.True(t, maySkip(10, 10, 10, 10))
+}
+
+func TestLaggingArchivesPermitNoSnapshot(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, 1)
+	h.ExtendSource(2 * MinSnapshotLag)
+	h.servers[0].config.Retention = gaps.RetainBlocks(512)
+	// These two are one block ahead of the joiner.
+	ahead := statesynctest.NewFixture(t, 0).Empty
+	payload, err := h.Current.Payloads.GetPayload(1)
+	require.NoError(t, err)
+	_, err = ahead.Chain.Execute(t.Context(), payload)
+	require.NoError(t, err)
+	for _, archive := range h.servers[1:] {
+		archive.config.Chain, archive.config.Payloads = ahead.Chain, ahead.Payloads
+	}
+	h.cluster.Start()
+	require.False(t, h.joiner.maySkipBlocks(t.Context()))
 }

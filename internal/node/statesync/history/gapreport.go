@@ -23,7 +23,13 @@ const (
 	maxGapReportBytes = 3 * 20 * maxReportedGaps
 )
 
-// gapReport is the reply to any request on p2p.ChannelGapReport, in RLP. It selects routes and
+// gapRequest is a request on p2p.ChannelGapReport, in RLP.
+type gapRequest struct {
+	// The blocks above the sender's head count as a gap up to ExpectedHeight.
+	ExpectedHeight protocol.Height `rlp:"optional"`
+}
+
+// gapReport is the reply to a gapRequest, in RLP. It selects routes and
 // requests. No report makes a node give up history.
 type gapReport struct {
 	// RetainedBlocks is the sender's gaps.Retention.CountSteadyBlocks. It retains no block up to PruneLimit.
@@ -54,7 +60,13 @@ func checkReportedGaps(set gaps.Set) error {
 }
 
 // serveGapReport omits the records of a cold directory that is not mounted, and of files that cannot be opened, so that peers wait for them.
-func (k *Keeper) serveGapReport(quorum.ValidatorIndex, []byte) ([]byte, error) {
+func (k *Keeper) serveGapReport(_ quorum.ValidatorIndex, encoding []byte) ([]byte, error) {
+	request, err := peerpoll.DecodeMessage[gapRequest](encoding)
+	if err != nil {
+		return nil, err
+	}
+	// A snapshot turns unexecuted blocks into a gap, so the head is read before the gaps.
+	unexecuted := gaps.Range{First: k.getExecutedHeight() + 1, Last: min(request.ExpectedHeight, math.MaxInt64)}
 	pruneLimit := k.getPruneLimit()
 	unretained := gaps.Set(nil).AddRange(gaps.Range{First: 1, Last: pruneLimit})
 	if k.config.Signer == nil {
@@ -68,7 +80,7 @@ func (k *Keeper) serveGapReport(quorum.ValidatorIndex, []byte) ([]byte, error) {
 	payloads, chain := k.config.Payloads, k.config.Chain
 	return protocol.MustEncodeRLP(gapReport{
 		RetainedBlocks: k.config.Retention.CountSteadyBlocks(), PruneLimit: pruneLimit, Headers: buildSet(chain.ListGaps()),
-		Payloads: buildSet(addDefiniteLoss(payloads.ListGaps(), payloads.GetColdLoss())), Blocks: buildSet(addDefiniteLoss(chain.ListGaps(), chain.GetColdLoss())),
+		Payloads: buildSet(addDefiniteLoss(payloads.ListGaps(), payloads.GetColdLoss())), Blocks: buildSet(addDefiniteLoss(chain.ListGaps(), chain.GetColdLoss()).AddRange(unexecuted)),
 	}), nil
 }
 
@@ -94,7 +106,7 @@ func (k *Keeper) PollUnservedHeight(ctx context.Context) protocol.Height {
 	return k.unservedHeight.Load()
 }
 
-func buildEmptyRequest(quorum.ValidatorIndex) any { return struct{}{} }
+func buildEmptyRequest(quorum.ValidatorIndex) any { return gapRequest{} }
 
 // findResumeHeight returns the highest height below failed.Last that precedes failed or a gap of one of reports.
 // Every report counts, so a false one cannot hide the blocks of another validator.

@@ -85,3 +85,12 @@ func TestPayloadIsUnservedOnlyIfEveryPeerLacksIt(t *testing.T) {
 		require.Equal(t, expected, h.joiner.PollUnservedHeight(t.Context()))
 	}
 }
+
+func TestTruncatedGapReportClaimsNoBlock(t *testing.T) {
+	var report gapReport
+	for index := range protocol.Height(maxReportedGaps) {
+		require.True(t, report.retainsBlocksAbove(1000, 0))
+		report.Blocks = append(report.Blocks, gaps.Range{First: 2*index + 1, Last: 2*index + 1})
+	}
+	require.False(t, report.retainsBlocksAbove(1000, 0))
+}

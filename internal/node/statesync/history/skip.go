@@ -9,6 +9,7 @@ import (
 	"github.com/pinchain/pinchain/internal/node/peerpoll"
 	"github.com/pinchain/pinchain/internal/platform/errkind"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // A skip covers from maxSkippedBlocks/2 to maxSkippedBlocks, so that execution waits for few
@@ -72,28 +73,39 @@ func (k *Keeper) IsPayloadStored(height protocol.Height) bool {
 	return height <= k.config.Payloads.Last().Load().Height && k.config.Payloads.ListGaps().CheckStored(height, height) == nil
 }
 
-// ArePeersRetaining reports whether peers claim to keep every block above executedHeight that this node retains.
-// While this node may hold the only copy of their payloads, one of those peers must be honest. startHeight is the last payload that the log held at the start.
-func (k *Keeper) ArePeersRetaining(ctx context.Context, startHeight, executedHeight protocol.Height) bool {
-	missingCount, unneededHeight := 1, max(executedHeight, k.config.Retention.FindPruneLimit(k.config.Readiness.GetHeights().Network))
-	if next := executedHeight + 1; next <= startHeight && k.IsPayloadStored(next) || k.findColdHeight(kindPayload, gaps.Range{First: next, Last: next}) > 0 {
-		missingCount = k.config.Network.ValidatorSet.WeakQuorum()
+// ArePeersRetaining reports whether enough peers claim to hold the blocks of skipped that this node retains, and to keep every later one.
+//
+// It takes f+1 claims, of which one is honest. One suffices if replay would depend on the claimants too, because only they have the
+// payloads that it needs. startHeight is the last payload that the log held at the start: of those, this node may have the only copy.
+func (k *Keeper) ArePeersRetaining(ctx context.Context, startHeight protocol.Height, skipped gaps.Range) bool {
+	next := skipped.First
+	unneededHeight := max(next-1, k.config.Retention.FindPruneLimit(k.config.Readiness.GetHeights().Network))
+	neededHeight := k.config.Payloads.ListGaps().AddRange(gaps.Range{First: 1, Last: next - 1}).FindLowestStored(k.config.Payloads.Last().Load().Height).Last + 1
+	if !k.IsPayloadStored(next) {
+		neededHeight = next
 	}
+	claimCount := 0
+	hasOtherSource := next <= startHeight && k.IsPayloadStored(next) || k.findColdHeight(kindPayload, gaps.Range{First: next, Last: next}) > 0
+	buildRequest := func(quorum.ValidatorIndex) any { return gapRequest{ExpectedHeight: skipped.Last} }
 	// The zero report of a failed request would claim every block, so the replies are pointers.
-	for _, report := range peerpoll.PollPeers[*gapReport](ctx, k.config.Logger, k.gapReportService, k.config.Mesh.ListConnectedPeers(), buildEmptyRequest) {
+	for _, report := range peerpoll.PollPeers[*gapReport](ctx, k.config.Logger, k.gapReportService, k.config.Mesh.ListConnectedPeers(), buildRequest) {
 		if report != nil && report.retainsBlocksAbove(unneededHeight, k.config.Retention.CountSteadyBlocks()) {
-			missingCount--
-			if missingCount == 0 {
+			if claimCount++; claimCount == k.config.Network.ValidatorSet.WeakQuorum() {
 				return true
 			}
+		} else if report == nil || report.Payloads.CheckStored(neededHeight, neededHeight) == nil {
+			hasOtherSource = true
 		}
 	}
-	return false
+	return claimCount > 0 && !hasOtherSource
 }
 
 // retainsBlocksAbove reports whether the sender has every block above height that a node with retainedBlocks needs, and keeps it as long.
 func (r *gapReport) retainsBlocksAbove(height protocol.Height, retainedBlocks uint64) bool {
 	if r.RetainedBlocks > 0 && (retainedBlocks == 0 || r.RetainedBlocks < retainedBlocks) {
+		return false
+	}
+	if max(len(r.Payloads), len(r.Blocks)) == maxReportedGaps { // The highest gaps may be omitted.
 		return false
 	}
 	return r.Payloads.AddSet(r.Blocks).GetHighest().Last <= max(height, r.PruneLimit)
