@@ -87,6 +87,8 @@ type DiskView interface {
 	View
 	// ExceedsMemory reports whether part of the outputs is only on disk.
 	ExceedsMemory() bool
+	// EnableCacheFill lets later queries add their outputs to the cache of execution. It must not run beside a query.
+	EnableCacheFill()
 	// StartOutputReads starts the disk reads that a query of ids needs. wait is nil if there are none.
 	// Otherwise it blocks until they are complete, and may be called until Release.
 	StartOutputReads(ids []OutputID) (wait func())

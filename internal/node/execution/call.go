@@ -134,7 +134,7 @@ func (s *State) newSimulation(ctx context.Context, call ethereum.CallMsg) (*simu
 	if err != nil {
 		return nil, fmt.Errorf("view at the pin of block %d: %w", s.header.Payload.Height, err)
 	}
-	return &simulation{environment: s.processor.newEnvironment(s.header.Payload.GetActiveRules(), s.header.Header, view), state: s, message: message}, nil
+	return &simulation{environment: s.processor.newQueryEnvironment(s.header.Payload.GetActiveRules(), s.header.Header, view), state: s, message: message}, nil
 }
 
 func (s *simulation) runMessage(ctx context.Context, gasLimit uint64) (*core.ExecutionResult, error) {

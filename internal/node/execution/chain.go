@@ -133,14 +133,15 @@ func Open(config Config) (*Chain, error) {
 	}
 	chain := &Chain{
 		processor: &processor{
-			network:      config.Network,
-			chainConfig:  NewChainConfig(config.Network),
-			transactions: config.Transactions,
-			views:        config.Views,
-			threadCount:  config.countThreads(),
-			programs:     interpreter.NewProgramCache(),
-			traceQuery:   config.TraceQuery,
-			unpaidRuns:   newUnpaidRunLimiter(),
+			network:       config.Network,
+			chainConfig:   NewChainConfig(config.Network),
+			transactions:  config.Transactions,
+			views:         config.Views,
+			threadCount:   config.countThreads(),
+			programs:      interpreter.NewProgramCache(),
+			queryPrograms: interpreter.NewProgramCache(),
+			traceQuery:    config.TraceQuery,
+			unpaidRuns:    newUnpaidRunLimiter(),
 		},
 		stores:       stores,
 		recentBlocks: newSizedCache[protocol.Height](recentBlockBytes, estimateBlockBytes),

@@ -27,10 +27,11 @@ type processor struct {
 	transactions *TransactionCache
 	views        Views
 	threadCount  int
-	programs     *interpreter.ProgramCache
-	traceQuery   func(common.Hash, precompile.Call)
-	unpaidRuns   *unpaidRunLimiter
-	priority     priority
+	// Calls and traces use queryPrograms, so that they evict none of the programs of execution.
+	programs, queryPrograms *interpreter.ProgramCache
+	traceQuery              func(common.Hash, precompile.Call)
+	unpaidRuns              *unpaidRunLimiter
+	priority                priority
 	// workers counts the goroutines of schedulers, which may outlive their blocks.
 	workers sync.WaitGroup
 
@@ -39,6 +40,13 @@ type processor struct {
 
 func (p *processor) newEnvironment(rules *protocol.Rules, header *types.Header, view bitcoin.View) environment {
 	return environment{rules: rules, chainConfig: p.chainConfig, programs: p.programs, header: header, view: view, spentWindow: p.network.External.SpentWindow}
+}
+
+// newQueryEnvironment is newEnvironment for messages that pay no fee.
+func (p *processor) newQueryEnvironment(rules *protocol.Rules, header *types.Header, view bitcoin.View) environment {
+	result := p.newEnvironment(rules, header, view)
+	result.programs = p.queryPrograms
+	return result
 }
 
 // newHeader returns the header fields that payload determines by itself.

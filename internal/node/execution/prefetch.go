@@ -88,6 +88,9 @@ func (p *processor) startPrefetch(ctx context.Context, ancestor *derivedBlock, p
 			return
 		}
 		defer view.Release()
+		if diskView := convertToDiskView(view); diskView != nil {
+			diskView.EnableCacheFill()
+		}
 		header := newHeader(network, payload)
 		header.BaseFee = new(big.Int).Set(ancestor.BaseFee())
 		run := &prefetchRun{environment: p.newEnvironment(rules, header, view), cores: p.prefetcher.cores, state: ancestor.state, decoder: decoder}

@@ -101,6 +101,8 @@ func (v *barrierViews) WaitView(ctx context.Context, pinHash chainhash.Hash) (bi
 
 func (v barrierView) ExceedsMemory() bool { return true }
 
+func (v barrierView) EnableCacheFill() {}
+
 func (v barrierView) StartConfirmationReads([]chainhash.Hash) func() { return nil }
 
 func (v barrierView) StartOutputReads(ids []bitcoin.OutputID) func() {

@@ -52,6 +52,17 @@ func TestCallFailuresAreClassified(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+func TestCallsAddNoProgramToTheCacheOfExecution(t *testing.T) {
+	h := newHarness(t)
+	expected := h.Chain.CountProgramBytes()
+	_, err := h.GetHeadState().Call(t.Context(), ethereum.CallMsg{To: &counter})
+	require.NoError(t, err)
+	require.Equal(t, expected, h.Chain.CountProgramBytes())
+
+	h.ExecuteBlock(h.External.Genesis, h.SignCall(h.Accounts[0], &counter, nil))
+	require.Greater(t, h.Chain.CountProgramBytes(), expected)
+}
+
 func TestEstimatedGasIsSufficientAndTight(t *testing.T) {
 	h := newHarness(t)
 	extendChain(h, 3)

@@ -54,7 +54,7 @@ func (c *Chain) TraceTransaction(ctx context.Context, payload *protocol.SealedPa
 		return fmt.Errorf("view at the pin of block %d: %w", payload.Height, err)
 	}
 	defer view.Release()
-	replay := blockReplay{c.processor.newEnvironment(rules, block.Header(), view), c.processor, block, parent.snapshot.BeginTransition()}
+	replay := blockReplay{c.processor.newQueryEnvironment(rules, block.Header(), view), c.processor, block, parent.snapshot.BeginQueryTransition()}
 	if err := replay.repeatSystemStep(ctx, parent.header.Payload.Pin, payload); err != nil {
 		return err
 	}

@@ -1,16 +1,23 @@
-# A few free calls a second flushed the state cache
+# Free calls evicted what execution needs from its caches
 
 **Found by** an independent model tester (limits).
 
-**Symptom.** A validator's state exceeded its cache of 128 MiB, but the part that transactions read fitted. Beside 4 `eth_call`s a second that read absent slots, execution took 3.2 times as long, and was slower than the work rates.
+**Symptom.** With `cache.state_mib = 128` and 1.2 million slots, 4 or 5 `eth_call`s a second that read absent slots raised a validator's execution time from 0.37 to 1.47 times its budget.
 
-**Cause.** Every word that any reader got from disk entered the cache, which evicts in FIFO order. One call inserted about 23,000 words. The limits on reads count only their own processor time.
+**Cause.** Every word that was read from disk entered the state cache, whose eviction is FIFO. One call inserted about 23,000 words.
 
-**Fix.** A read that no fee pays for uses the caches, but adds nothing to them. In the tester's script, on 3 cores at half of its rate, execution then took 1.1 times as long. Each figure is from one run.
+**Fix.** Reads that pay no fee use the state cache without filling it: calls, estimates, traces and reads of accounts. The pool caches a sender only if it has funds. In one run of the tester's script, on 3 cores at half of its rate, the calls slowed execution by a factor of 1.1 instead of 3.2.
 
-**Elsewhere.** The cache of code had the same fault. So had the pool's read of a sender, since new keys are free: it now caches only a sender with funds.
-The interpreter's cache of analyzed programs, and Pebble's block cache, are still shared with calls. They were not measured.
+**Same mistake elsewhere.**
 
-**Cost.** If the state exceeds the cache, a word or a contract that only calls read comes from Pebble each time. The first send of an uncached, funded account reads it twice.
+| Cache | How clients flushed it | Now |
+|---|---|---|
+| Contract code | Reads of many contracts | Queries have their own, of 32 MiB. |
+| Programs and traces | State overrides with new code. A full cache starts again empty. | Queries have their own, of 128 MiB. |
+| Unspent outputs | Calls that query many outputs at the latest pin | Only execution and its prefetch add or renew records. |
 
-**Test.** `TestUnpaidReadsEvictNothingFromTheCaches`.
+The cache of recent blocks is filled only by execution. Clients still share Pebble's block cache, the page cache and the script index's open tables with execution. A miss in those follows a miss in the caches above, except for queries by address.
+
+**Cost.** Up to 160 MiB more memory, on a node whose clients call that much code. A call that repeats reads the words and outputs that execution does not use from the database each time.
+
+**Tests.** `TestUnpaidReadsEvictNothingFromTheCaches`, `TestCallsAddNoProgramToTheCacheOfExecution`, `TestQueriesOfClientsDoNotChangeTheCache`.

@@ -17,9 +17,6 @@ func NewProgramCacheWithLimits(maxBytes, gasPerStep int64) *ProgramCache {
 // SetTranslationCredit replaces the credit that in took over from an earlier interpreter.
 func (in *Interpreter) SetTranslationCredit(gas int64) { in.translator.creditGas = gas }
 
-// GetUsedBytes returns the counted size of the current generation.
-func (c *ProgramCache) GetUsedBytes() int64 { return c.current.Load().usedBytes.Load() }
-
 // CountTraces returns the number of traces in the current generation.
 func (c *ProgramCache) CountTraces() (count int) {
 	for _, cached := range c.current.Load().programs.Range {

@@ -99,6 +99,9 @@ func NewProgramCache() *ProgramCache {
 	return cache
 }
 
+// GetUsedBytes returns the estimated size of the cached programs.
+func (c *ProgramCache) GetUsedBytes() int64 { return c.current.Load().usedBytes.Load() }
+
 // addBytes counts an allocation for a program of generation, and evicts generation if that fills it.
 func (c *ProgramCache) addBytes(generation *cacheGeneration, byteCount int) {
 	if generation.usedBytes.Add(int64(byteCount)) > c.maxBytes {

@@ -51,7 +51,8 @@ func newPrunedError(height protocol.Height) error {
 type Database struct {
 	disk  *pebble.DB
 	words *wordCache
-	codes *lru.SizeConstrainedCache[common.Hash, []byte]
+	// Queries read code through queryCodes, and execution through codes.
+	codes, queryCodes *lru.SizeConstrainedCache[common.Hash, []byte]
 
 	// diskWaitNanoseconds is the result of Snapshot.GetDiskWaitTime.
 	diskWaitNanoseconds atomic.Int64
@@ -99,6 +100,7 @@ func Open(config Config, maxHeight protocol.Height) (*Database, error) {
 		words:              words,
 		countHistoryBlocks: config.CountHistoryBlocks,
 		codes:              lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
+		queryCodes:         lru.NewSizeConstrainedCache[common.Hash, []byte](codeCacheBytes),
 		writeQueue:         make(chan *Snapshot, MaxUnwrittenLayers-1),
 		referenceCounts:    make(map[*diskVersion]int),
 	}

@@ -17,23 +17,25 @@ type Sender struct {
 	IsDelegated bool
 }
 
-// GetSender is much cheaper than the same reads through an Overlay. It caches only a sender with funds, which a block is about to read.
+// GetSender is much cheaper than the same reads through an Overlay. It caches the words of a funded account, which
+// execution will probably read. An account without funds costs nothing to create, so it must evict no word.
 func (s *Snapshot) GetSender(address common.Address) (sender Sender, err error) {
 	const usualLayerCount = 16
 	r := s.newReader(make([]*layer, 0, usualLayerCount)...)
-	r.isUnpaid, err = true, r.version.checkReadable()
+	err = r.version.checkReadable()
 	readField := func(kind wordKind) (value common.Hash) {
 		var key wordKey
 		key.setFields(kind, &address, &common.Hash{})
-		err = cmp.Or(err, r.readWord(&key, &value))
+		mayFill, readErr := r.peekWord(&key, &value)
+		if err = cmp.Or(err, readErr); kind == kindBalance {
+			sender.Balance.SetBytes32(value[:])
+		}
+		if mayFill && !sender.Balance.IsZero() {
+			r.database.words.fillWord(&key, r.version.height, &value)
+		}
 		return value
 	}
-	nonce, balance, codeHash := readField(kindNonce), readField(kindBalance), readField(kindCode)
-	if r.hasSkippedFill && balance != (common.Hash{}) {
-		r.isUnpaid = false
-		nonce, balance, codeHash = readField(kindNonce), readField(kindBalance), readField(kindCode)
-	}
-	sender.Nonce, sender.IsDelegated = abiword.ToUint64(nonce), codeHash != common.Hash{}
-	sender.Balance.SetBytes32(balance[:])
+	readField(kindBalance)
+	sender.Nonce, sender.IsDelegated = abiword.ToUint64(readField(kindNonce)), readField(kindCode) != common.Hash{}
 	return sender, err
 }

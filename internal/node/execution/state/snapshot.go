@@ -39,23 +39,18 @@ func (s *Snapshot) Height() protocol.Height { return s.head.Height }
 // ComputeRoot returns the commitment to the state.
 func (s *Snapshot) ComputeRoot() common.Hash { return s.head.Sum.ComputeDigest() }
 
-// NewOverlay returns an unmodified overlay on s, for reads that no fee pays for.
-func (s *Snapshot) NewOverlay() *Overlay {
-	reader := s.newReader()
-	reader.isUnpaid = true
-	return reader.newOverlay()
-}
+// NewOverlay returns an unmodified overlay on s, for reads that pay no fee.
+func (s *Snapshot) NewOverlay() *Overlay { return s.newQueryReader().newOverlay() }
 
 // reader reads one state: its layers from the newest, then the cache, then the disk.
 type reader struct {
 	database *Database
 	layers   []*layer
 	version  *diskVersion
+	// isQuery marks reads that pay no fee. They add nothing to the caches of execution, and so evict nothing from them.
+	isQuery bool
 	// runDiskRead is nil outside NewPrefetchOverlay.
 	runDiskRead func(read func())
-	// isUnpaid keeps what the reader gets from disk out of the caches, so that it evicts nothing that execution uses.
-	// Such a reader sets hasSkippedFill instead, and is not safe for concurrent use.
-	isUnpaid, hasSkippedFill bool
 }
 
 // newReader returns a reader of s with topLayers applied.
@@ -65,6 +60,13 @@ func (s *Snapshot) newReader(topLayers ...*layer) *reader {
 		layers = append(layers, source.layer)
 	}
 	return &reader{database: s.database, layers: layers, version: source.version}
+}
+
+// newQueryReader is newReader with isQuery set.
+func (s *Snapshot) newQueryReader() *reader {
+	r := s.newReader()
+	r.isQuery = true
+	return r
 }
 
 // findChange returns the newest change of the word with key in the layers, or nil.
@@ -95,28 +97,35 @@ func (r *reader) readWords(keys []wordKey, values []common.Hash) (err error) {
 
 // readWord stores the word with key in value.
 func (r *reader) readWord(key *wordKey, value *common.Hash) error {
-	if changed := r.findChange(key); changed != nil {
-		*value = changed.current
-		return nil
-	}
-	isCacheable := r.version.isCacheable()
-	if isCacheable && r.database.words.readWord(key, r.version.height, value) {
-		return nil
-	}
-	decoded, err := r.readUncachedRecord(key)
-	switch *value = decoded.value; {
-	case err != nil || !isCacheable:
-	case r.isUnpaid:
-		r.hasSkippedFill = true
-	default:
+	mayFill, err := r.peekWord(key, value)
+	if mayFill && !r.isQuery {
 		r.database.words.fillWord(key, r.version.height, value)
 	}
 	return err
 }
 
+// peekWord is readWord without a change of the cache. mayFill reports a word from disk that fillWord can take.
+func (r *reader) peekWord(key *wordKey, value *common.Hash) (mayFill bool, _ error) {
+	if changed := r.findChange(key); changed != nil {
+		*value = changed.current
+		return false, nil
+	}
+	isCacheable := r.version.isCacheable()
+	if isCacheable && r.database.words.readWord(key, r.version.height, value) {
+		return false, nil
+	}
+	decoded, err := r.readUncachedRecord(key)
+	*value = decoded.value
+	return err == nil && isCacheable, err
+}
+
 // readCode returns the code of the account whose non-zero word with key is codeHash.
 func (r *reader) readCode(key *wordKey, codeHash common.Hash) ([]byte, error) {
-	if code, found := r.database.codes.Get(codeHash); found {
+	codes := r.database.codes
+	if r.isQuery {
+		codes = r.database.queryCodes
+	}
+	if code, found := codes.Get(codeHash); found {
 		return code, nil
 	}
 	for _, layer := range r.layers {
@@ -131,8 +140,6 @@ func (r *reader) readCode(key *wordKey, codeHash common.Hash) ([]byte, error) {
 	if decoded.value != codeHash {
 		return nil, errkind.Corruptf("stored code of %s has hash %s, expected %s", *key.getAddress(), decoded.value, codeHash)
 	}
-	if !r.isUnpaid {
-		r.database.codes.Add(codeHash, decoded.code)
-	}
+	codes.Add(codeHash, decoded.code)
 	return decoded.code, nil
 }

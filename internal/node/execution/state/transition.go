@@ -69,6 +69,13 @@ func (s *Snapshot) BeginTransition() *Transition {
 	return &Transition{parent: s, layer: layer, reader: reader, senderOverlay: reader.newOverlay()}
 }
 
+// BeginQueryTransition is BeginTransition for a repetition of a block that pays no fee. Its reads evict nothing from the caches.
+func (s *Snapshot) BeginQueryTransition() *Transition {
+	transition := s.BeginTransition()
+	transition.reader.isQuery = true
+	return transition
+}
+
 // NewOverlay returns an overlay in which each transaction sees all effects applied before its start.
 func (t *Transition) NewOverlay() *Overlay { return t.reader.newOverlay() }
 

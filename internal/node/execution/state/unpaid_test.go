@@ -50,10 +50,11 @@ func TestUnpaidReadsEvictNothingFromTheCaches(t *testing.T) {
 	expectedSlots := listCachedSlots()
 	require.NotEmpty(t, expectedSlots)
 
-	unpaid := head.NewOverlay()
+	unpaid, traced := head.NewOverlay(), head.BeginQueryTransition().NewOverlay()
 	for index := range uint64(readCount) {
 		require.EqualValues(t, abiword.FromUint(index), unpaid.GetState(contract, deriveSlot(index)))
 		require.Zero(t, unpaid.GetState(contract, deriveSlot(readCount+index)))
+		require.Zero(t, traced.GetState(contract, deriveSlot(readCount+index)))
 		sender, err := head.GetSender(common.BigToAddress(new(big.Int).SetUint64(index)))
 		require.NoError(t, err)
 		require.Zero(t, sender)

@@ -15,7 +15,7 @@ import (
 
 func (h *harness) countCachedOutputs(pin *bitcointest.Block, outpoints ...wire.OutPoint) int {
 	probes := make([]cacheProbe, len(outpoints))
-	h.index.cache.findRecords(h.getNode(pin), listIDs(outpoints), probes, new(prefetch.Queue))
+	h.index.cache.findRecords(h.getNode(pin), listIDs(outpoints), probes, true, new(prefetch.Queue))
 	return len(slices.DeleteFunc(probes, func(probe cacheProbe) bool { return probe.record == nil }))
 }
 
@@ -98,6 +98,23 @@ func TestKeysThatAreReadOnceDoNotEvictThoseInUse(t *testing.T) {
 		require.Greater(t, h.countCachedOutputs(funded, held...), len(held)/2)
 		require.NoError(t, view.GetOutputs(held, make([]bitcoin.Output, len(held))))
 	}
+}
+
+func TestQueriesOfClientsDoNotChangeTheCache(t *testing.T) {
+	h, funded, outpoints := newFundedHarness(t, 3*cacheChunkCount)
+	executed := outpoints[:cacheChunkCount]
+	require.NoError(t, h.getView(funded).GetOutputs(executed, make([]bitcoin.Output, len(executed))))
+	expectedSequence := h.index.cache.nextSequence
+
+	view, err := h.index.GetHistoricalView(t.Context(), h.getNode(funded), nil)
+	require.NoError(t, err)
+	defer view.Release()
+	require.NoError(t, compareViews(h.chain.NewView(funded), view, outpoints))
+	require.Equal(t, expectedSequence, h.index.cache.nextSequence)
+
+	view.EnableCacheFill()
+	require.NoError(t, compareViews(h.chain.NewView(funded), view, outpoints))
+	require.Greater(t, h.index.cache.nextSequence, expectedSequence)
 }
 
 // TestCacheUnderConcurrentReorgs queries more outputs than the cache holds.

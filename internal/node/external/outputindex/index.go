@@ -205,6 +205,7 @@ func (x *Index) GetExecutionView(pin *headertree.Node) (View, error) {
 		x.cache.moveTip(current, pin)
 	}
 	result := x.newView(reader, pin)
+	result.EnableCacheFill()
 	if tip := x.cache.tip.Load().node; tip.Height() > pin.Height() {
 		if tipReader, err := x.openReader(tip); err == nil { // The answers do not need it.
 			result.filler = &cacheFiller{reader: tipReader, tip: tip}

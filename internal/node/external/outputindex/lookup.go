@@ -74,7 +74,7 @@ func (l *lookup) readRecords(ids []bitcoin.OutputID) ([]recordstore.Record, erro
 func (l *lookup) probeCache(source *view, ids []bitcoin.OutputID) []cacheProbe {
 	probes := slices.Grow(l.cacheProbes[:0], len(ids))[:len(ids)]
 	l.cacheProbes, l.uncachedIDs = probes, l.uncachedIDs[:0]
-	source.cache.findRecords(source.pin, ids, probes, &l.prefetches)
+	source.cache.findRecords(source.pin, ids, probes, source.fillsCache, &l.prefetches)
 	for index := range probes {
 		if probes[index].record == nil {
 			l.uncachedIDs = append(l.uncachedIDs, ids[index])
@@ -96,10 +96,12 @@ func (l *lookup) readThroughCache(source *view, ids []bitcoin.OutputID) ([]cache
 	if err != nil {
 		return nil, err
 	}
-	if source.filler == nil {
+	if source.filler != nil {
+		if err := source.filler.addOutputs(cache, records); err != nil {
+			return nil, err
+		}
+	} else if source.fillsCache {
 		cache.addRecords(pin, records)
-	} else if err := source.filler.addOutputs(cache, records); err != nil {
-		return nil, err
 	}
 	for index := range probes {
 		if probes[index].record == nil {

@@ -15,6 +15,8 @@ func (v *view) ExceedsMemory() bool {
 	return isOnDisk && base.ExceedsMemory()
 }
 
+func (v *view) EnableCacheFill() { v.fillsCache = true }
+
 func (v *view) StartOutputReads(ids []bitcoin.OutputID) (wait func()) {
 	base, isOnDisk := v.reader.base.Snapshot.(recordstore.DiskSnapshot)
 	if !isOnDisk {

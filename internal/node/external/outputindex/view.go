@@ -30,6 +30,8 @@ type view struct {
 	pin     *headertree.Node
 	window  spentWindow
 	headers *headertree.Tree
+	// fillsCache is false for queries that pay no fee, which must evict no record.
+	fillsCache bool
 	// filler is nil, except in an execution view whose pin is below the tip of cache.
 	filler *cacheFiller
 }
