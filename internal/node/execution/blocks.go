@@ -152,7 +152,7 @@ func (c *Chain) checkExecuted(height protocol.Height) error {
 func estimateBlockBytes(block *Block) int {
 	size := blockOverheadBytes + len(block.Skipped)*skippedEntryBytes + block.TransactionTrie.EstimateBytes() + block.ReceiptTrie.EstimateBytes()
 	for index, transaction := range block.Transactions() {
-		size += int(transaction.Size()) + transactionOverheadBytes + receiptOverheadBytes
+		size += EstimateTransactionBytes(transaction) + receiptOverheadBytes
 		for _, log := range block.Receipts[index].Logs {
 			size += len(log.Data) + logOverheadBytes
 		}

@@ -3,6 +3,8 @@ package execution
 import (
 	"bytes"
 	"math/big"
+	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -104,5 +106,36 @@ func TestBuildMessageMatchesGoEthereum(t *testing.T) {
 			require.Equal(t, expectedErr, err)
 			require.Equal(t, expected, actual)
 		}
+	}
+}
+
+func measureLiveBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // This empties each sync.Pool.
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestTransactionCacheCountsTheDecodedSize(t *testing.T) {
+	const transactionCount = 100
+	network, key := protocoltest.NewFixture(t, 1).Network, crypto.ToECDSAUnsafe(crypto.Keccak256(nil))
+	for name, data := range map[string]types.SetCodeTx{
+		"call data":      {Data: make([]byte, 120_000)},
+		"authorizations": {AuthList: make([]types.SetCodeAuthorization, 4600)},
+		"addresses":      {AccessList: make(types.AccessList, 5400)},
+		"storage keys":   {AccessList: slices.Repeat(types.AccessList{{StorageKeys: make([]common.Hash, 1)}}, 2200)},
+	} {
+		cache := NewTransactionCache(network)
+		initialBytes := measureLiveBytes()
+		for data.Nonce = range uint64(transactionCount) {
+			raw, err := types.MustSignNewTx(key, cache.signer, &data).MarshalBinary()
+			require.NoError(t, err)
+			_, err = cache.Decode(raw)
+			require.NoError(t, err)
+		}
+		liveBytes := measureLiveBytes() - initialBytes
+		require.Less(t, liveBytes, cache.decoded.usedBytes*5/4, name)
+		require.Greater(t, liveBytes, cache.decoded.usedBytes/2, name)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/pinchain/pinchain/internal/protocol/receiptproof"
 )
 
-// transactionOverheadBytes estimates the memory of a decoded transaction and its receipt, apart from their data.
-const transactionOverheadBytes = 2 << 10
+// receiptOverheadBytes estimates the memory of a receipt and of its entries in the tries, apart from their data.
+const receiptOverheadBytes = 1150
 
 // Block is a certified block from a peer. It is never mutated.
 type Block struct {
@@ -27,7 +27,8 @@ func newBlock(decoded *execution.Block, proof receiptproof.BlockProof, signer ty
 	for index, receipt := range decoded.Receipts {
 		b.indexByHash[receipt.TxHash] = uint(index)
 		// The tries have a second copy of the data.
-		b.byteCount += transactionOverheadBytes + 2*(int(decoded.Transactions()[index].Size())+int(receipt.Size()))
+		transaction := decoded.Transactions()[index]
+		b.byteCount += receiptOverheadBytes + execution.EstimateTransactionBytes(transaction) + int(transaction.Size()) + 2*int(receipt.Size())
 	}
 	return b
 }
