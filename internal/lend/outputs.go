@@ -2,14 +2,11 @@ package lend
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/pinchain/pinchain/client/pinapi"
 	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/node/execution/system"
@@ -22,8 +19,6 @@ const (
 	outputBatchLength = 4096
 	// summaryStatusOffset is the byte with the status in the first word of a result of getOutputBatch.
 	summaryStatusOffset = 11
-	// maxAddressPages bounds the outputs of one address, because anyone can pay dust to it.
-	maxAddressPages = 10
 )
 
 // GetReorg returns the reorg of the pin at index.
@@ -51,49 +46,6 @@ func (r *Reader) FindLowestFork(ctx context.Context, localHeight uint64) (bitcoi
 func (r *Reader) GetConfirmations(ctx context.Context, txid chainhash.Hash) (uint32, error) {
 	result, err := readContract(ctx, r.node, system.Address, externalBinding.PackGetConfirmations(bitcoin.ToDisplayOrder(txid)), externalBinding.UnpackGetConfirmations)
 	return result.Confirmations, err
-}
-
-// ListEvictedDeposits returns the spendable deposits of account that are outside its position. The contract has no list of
-// them, so it examines the unspent outputs of each deposit address, up to maxAddressPages pages.
-func (r *Reader) ListEvictedDeposits(ctx context.Context, account common.Address) (deposits []contracts.DepositView, _ error) {
-	keyVersion, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetKeyVersion(), lendBinding.UnpackGetKeyVersion)
-	if err != nil {
-		return nil, err
-	}
-	for version := range int(keyVersion) + 1 {
-		script, err := readContract(ctx, r.node, r.Deployment.Lend, lendBinding.PackGetDepositScript(account, uint8(version)), lendBinding.UnpackGetDepositScript)
-		if err != nil {
-			return nil, err
-		}
-		outputs, err := r.listUnspentOutputs(ctx, script)
-		if err != nil {
-			return nil, err
-		}
-		for _, output := range outputs {
-			deposit, err := r.GetDeposit(ctx, wire.OutPoint{Hash: bitcoin.FromDisplayOrder(output.Txid), Index: output.Vout})
-			if err == nil && deposit.Spendable && DepositState(deposit.State) == DepositEvicted {
-				deposits = append(deposits, deposit)
-			} else if err != nil && !IsRevert(err, "UnknownDeposit") {
-				return nil, err
-			}
-		}
-	}
-	return deposits, nil
-}
-
-func (r *Reader) listUnspentOutputs(ctx context.Context, script []byte) (outputs []contracts.IExternalChainListedOutput, _ error) {
-	var cursor common.Hash
-	for range maxAddressPages {
-		page, err := readContract(ctx, r.node, system.Address, externalBinding.PackListOutputs(sha256.Sum256(script), cursor, pinapi.MaxListedOutputs), externalBinding.UnpackListOutputs)
-		if err != nil {
-			return nil, err
-		}
-		outputs = append(outputs, page.Outputs[:min(len(page.Outputs), pinapi.MaxListedOutputs)]...)
-		if cursor = page.NextCursor; cursor == (common.Hash{}) {
-			break
-		}
-	}
-	return outputs, nil
 }
 
 // ListPinnedOutputs returns the outputs of txid that are not absent at the pin. No query tells their count,

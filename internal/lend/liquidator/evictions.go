@@ -9,18 +9,21 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
-	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/lend"
 )
 
-// evictionTimePerRound bounds the time by which the searches for evicted deposits delay the next seizures.
+// evictionTimePerRound and one further step bound the time by which the searches for evicted deposits delay the next seizures.
 const evictionTimePerRound = time.Second
 
-// evictionCheck is the last search for the evicted deposits of one account.
+// evictionCheck is the state of the search for the evicted deposits of one account.
 type evictionCheck struct {
-	// pin is zero if the search must be repeated at the same pin. sequence is higher for a later search.
-	pin      common.Hash
+	// search is nil between two searches.
+	search *lend.EvictionSearch
+	// pin is that at the start of the last search, or zero if it must be repeated at the same pin.
+	pin common.Hash
+	// sequence is higher if the account had a later turn.
 	sequence int
 	err      error
 }
@@ -36,43 +39,50 @@ func (r *round) reinstateDeposits(ctx context.Context) (hasReinstated bool, _ er
 	if err != nil {
 		return false, err
 	}
-	startTime := time.Now()
+	deadline := time.Now().Add(cmp.Or(r.evictionTime, evictionTimePerRound))
 	for _, account := range slices.SortedFunc(maps.Keys(r.isUncovered), func(a, b common.Address) int {
 		return cmp.Compare(r.book.evictionChecks[a].sequence, r.book.evictionChecks[b].sequence)
 	}) {
-		if r.book.evictionChecks[account].pin == pin.BlockHash || time.Since(startTime) > evictionTimePerRound {
+		check := r.book.evictionChecks[account]
+		if check.search == nil && check.pin == pin.BlockHash {
 			continue
+		} else if check.search == nil {
+			check.search, check.pin = &lend.EvictionSearch{Account: account}, pin.BlockHash
+		}
+		isLate := false
+		for check.search != nil && !isLate {
+			hasReinstated = r.runSearchStep(ctx, &check) || hasReinstated
+			isLate = time.Now().After(deadline)
 		}
 		r.evictionCheckCount++
-		check := evictionCheck{sequence: r.evictionCheckCount}
-		var count int
-		if count, check.err = r.reinstateAccountDeposits(ctx, account); count == 0 && check.err == nil {
-			check.pin = pin.BlockHash
+		check.sequence = r.evictionCheckCount
+		if r.book.evictionChecks[account] = check; isLate {
+			break
 		}
-		r.book.evictionChecks[account], hasReinstated = check, hasReinstated || count > 0
 	}
 	return hasReinstated, nil
 }
 
-// reinstateAccountDeposits starts with the largest, and stops once the position refuses one.
-func (r *round) reinstateAccountDeposits(ctx context.Context, account common.Address) (count int, _ error) {
-	deposits, err := r.Client.ListEvictedDeposits(ctx, account)
-	if err != nil {
-		return 0, err
-	}
-	slices.SortFunc(deposits, func(a, b contracts.DepositView) int { return cmp.Compare(b.Value, a.Value) })
-	for _, deposit := range deposits[:min(len(deposits), lend.MaxPositionDeposits)] {
-		receipt, err := r.Client.ReinstateDeposit(ctx, deposit.OutputId)
-		if lend.IsRevert(err, "PositionFull") {
-			break
-		} else if err != nil {
-			return count, err
+// runSearchStep ends the search at a failure. After a reinstatement another search follows, because the position may have been
+// too full for all deposits.
+func (r *round) runSearchStep(ctx context.Context, check *evictionCheck) (hasReinstated bool) {
+	deposit, err := check.search.RunStep(ctx, r.Client.Reader)
+	if deposit != nil {
+		var receipt *types.Receipt
+		if receipt, err = r.Client.ReinstateDeposit(ctx, deposit.OutputId); err == nil {
+			hasReinstated, r.receiptHeight, r.book.staleAccounts[check.search.Account] = true, receipt.BlockNumber.Uint64(), true
+			r.Logger.Info("reinstated an evicted deposit", "account", check.search.Account, "output", lend.GetOutpoint(*deposit))
+		} else if lend.IsRevert(err, "PositionFull") {
+			err = nil
 		}
-		count++
-		r.receiptHeight, r.book.staleAccounts[account] = receipt.BlockNumber.Uint64(), true
-		r.Logger.Info("reinstated an evicted deposit", "account", account, "output", lend.GetOutpoint(deposit))
 	}
-	return count, nil
+	if hasReinstated || err != nil {
+		check.pin = common.Hash{}
+	}
+	if err != nil || check.search.IsComplete() {
+		check.search, check.err = nil, err
+	}
+	return hasReinstated
 }
 
 // describeEvictionFailure returns at most one problem.

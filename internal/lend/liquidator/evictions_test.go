@@ -3,6 +3,7 @@ package liquidator_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
@@ -45,4 +46,21 @@ func checkEvictedDepositIsSeized(t *testing.T, returnsLast bool) {
 	require.Equal(t, lend.DepositEvicted, getState())
 	f.runHealthyRound()
 	require.Equal(t, lend.DepositSeized, getState())
+}
+
+func TestSearchOfAnAddressWithManyOutputsContinuesInLaterRounds(t *testing.T) {
+	const outputCount = 5
+	f := newFixture(t)
+	f.openLoan(0, 35_000, coin)
+	f.fundLiquidator(100_000)
+	script := f.scheme.BuildOutputScript(f.newBorrower(0).Address())
+	outputs := append(slices.Repeat([]*wire.TxOut{wire.NewTxOut(330, script)}, 50), slices.Repeat([]*wire.TxOut{wire.NewTxOut(5000, script)}, outputCount-1)...)
+	f.MineBlocks(1, f.External.NewPayment(f.Pin, outputs...))
+	f.setPrice(30_000)
+	f.liquidator.SetEvictionTime(time.Nanosecond)
+	// The first round reads the page. The seized deposit is one of its outputs.
+	for roundIndex := range int64(outputCount + 3) {
+		f.runHealthyRound(0)
+		require.Equal(t, min(roundIndex, outputCount), f.depositReadCount.Load())
+	}
 }

@@ -18,3 +18,6 @@ func (l *Liquidator) ExpireHead() { l.headTime = l.headTime.Add(-2 * maxHeadAge)
 
 // ShortenEventTimeout must follow the first round.
 func (l *Liquidator) ShortenEventTimeout() { l.book.eventTimeout = time.Millisecond }
+
+// SetEvictionTime takes a positive duration.
+func (l *Liquidator) SetEvictionTime(duration time.Duration) { l.evictionTime = duration }

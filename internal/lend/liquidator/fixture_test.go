@@ -1,16 +1,21 @@
 package liquidator_test
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"math/big"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/contracts"
 	"github.com/pinchain/pinchain/internal/bitcoin"
 	"github.com/pinchain/pinchain/internal/bitcoin/bitcointest"
 	"github.com/pinchain/pinchain/internal/lend"
@@ -29,6 +34,15 @@ type poolNode struct {
 	omitsLogs         bool
 	// hasEndlessLogs makes each read of logs last until its context ends.
 	hasEndlessLogs bool
+	// depositReadCount counts the calls of getDeposit.
+	depositReadCount atomic.Int64
+}
+
+func (n *poolNode) CallContract(ctx context.Context, message ethereum.CallMsg, height *big.Int) ([]byte, error) {
+	if bytes.HasPrefix(message.Data, contracts.NewDolmenLend().GetABI().Methods["getDeposit"].ID) {
+		n.depositReadCount.Add(1)
+	}
+	return n.Node.CallContract(ctx, message, height)
 }
 
 func (n *poolNode) SendTransactionVerified(ctx context.Context, transaction *types.Transaction) (*types.Receipt, error) {
@@ -82,6 +96,7 @@ func (f *fixture) restartLiquidator(minRepayment int64) {
 	f.liquidator = &liquidator.Liquidator{
 		Client: f.operator, PayeeScript: lendtest.ListPayeeScripts()[0], MinRepayment: lend.NewAmount(minRepayment), Logger: slog.New(slog.DiscardHandler),
 	}
+	f.liquidator.SetEvictionTime(time.Hour) // On the real clock, a busy machine would end the searches early.
 }
 
 func (f *fixture) requireSuccess(_ *types.Receipt, err error) {

@@ -44,8 +44,10 @@ type Liquidator struct {
 	seizureCount  int
 	// headTime is the monotonic time at which the book's height last changed.
 	headTime time.Time
-	// evictionCheckCount is the number of searches for evicted deposits so far.
+	// evictionCheckCount is the number of turns of the searches for evicted deposits so far.
 	evictionCheckCount int
+	// evictionTime replaces evictionTimePerRound in tests.
+	evictionTime time.Duration
 }
 
 // round is the state of one call of RunRound.

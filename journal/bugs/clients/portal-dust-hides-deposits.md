@@ -8,7 +8,7 @@
 
 **Fix.** The page keeps its cursor between refreshes, and lists the largest outputs of the current and the previous pass. Outputs with a credit have their own share of the list, so dust displaces no payout.
 
-**Elsewhere.** The custodian's history scan has no such limit. The liquidator's search for evicted deposits reads 1,000 outputs.
+**Elsewhere.** Neither the custodian's history scan nor the liquidator's search for evicted deposits has such a limit.
 
 **Cost.** A new deposit appears one refresh later for each 500 outputs.
 

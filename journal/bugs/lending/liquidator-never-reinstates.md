@@ -8,6 +8,8 @@
 
 **Fix.** For each uncovered debt it lists the unspent outputs of the account's addresses once for each pin, and reinstates the evicted ones. The events of evictions would not do: it keeps no state, and its nodes may have pruned them.
 
+The first version checked its time only between two accounts. A tester stopped all seizures for 5 minutes with 1,000 small outputs and a hanging node. The search now advances by one output at a time, and continues in the next round.
+
 **Cost.** Up to a second in each round, after the seizures, and one transaction for each deposit.
 
-**Tests.** `TestEvictedDepositOfABadDebtIsReinstatedAndSeized`.
+**Tests.** `TestEvictedDepositOfABadDebtIsReinstatedAndSeized`, `TestSearchOfAnAddressWithManyOutputsContinuesInLaterRounds`.
