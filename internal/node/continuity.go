@@ -48,7 +48,7 @@ func (v *validator) isDiskContinuous() (bool, error) {
 func (v *validator) wireQuarantine(e *epoch) (err error) {
 	if !e.isFollower() {
 		e.quarantine, err = quarantine.Open(quarantine.Config{
-			Network: e.network, Self: e.self, Names: e.roster.Names, Mesh: e.mesh, Payloads: v.payloads,
+			Network: e.network, Self: e.self, Names: e.roster.Names, Locator: v.locator, Mesh: e.mesh, Payloads: v.payloads,
 			File: quarantine.LocateFile(vfs.Default, v.config.DataDirectory), Logger: v.getLogger("consensus"),
 		})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/protocol"
+	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
 // Roster has the name and the host:port of each validator of one epoch.
@@ -57,6 +58,19 @@ func (l Locator) GetNextRoster(network *protocol.Network, change *protocol.Netwo
 		roster.PublishedAddresses = append(roster.PublishedAddresses, validator.Address)
 	}
 	return roster
+}
+
+// FindLaterIndexes returns the validators of later that have the identity key or the name of one of indexes in network.
+// later need not be in network.Epochs yet.
+func (l Locator) FindLaterIndexes(network *protocol.Network, indexes []quorum.ValidatorIndex, later *protocol.Network) (laterIndexes []quorum.ValidatorIndex) {
+	names := l.GetRoster(network).Names
+	for laterIndex, validator := range later.GetParentPayload().Change.Validators {
+		keyIndex, nameIndex := findIdentityKey(network, validator.IdentityKey), slices.Index(names, validator.Name)
+		if slices.ContainsFunc(indexes, func(index quorum.ValidatorIndex) bool { return int(index) == keyIndex || int(index) == nameIndex }) {
+			laterIndexes = append(laterIndexes, quorum.ValidatorIndex(laterIndex))
+		}
+	}
+	return laterIndexes
 }
 
 // listOverrides returns the configured address of each genesis identity key that no change up to next has moved.

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/time/rate"
 
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/p2p"
 	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/platform/concurrency"
@@ -44,20 +45,6 @@ type Record struct {
 	Time protocol.Timestamp `rlp:"optional"`
 }
 
-// moveToEpoch returns r for the later epoch of network, into which another validator's newer backup has led this node.
-func (r Record) moveToEpoch(network *protocol.Network) Record {
-	moved, earlier := Record{Epoch: network.Epoch(), Time: r.Time}, network.Epochs.List()[r.Epoch].Validators
-	for index, validator := range network.Validators {
-		hasSameKey := func(peer quorum.ValidatorIndex) bool {
-			return int(peer) < len(earlier) && slices.Equal(earlier[peer].IdentityKey, validator.IdentityKey)
-		}
-		if slices.ContainsFunc(r.Peers, hasSameKey) {
-			moved.Peers = append(moved.Peers, quorum.ValidatorIndex(index))
-		}
-	}
-	return moved
-}
-
 // LocateFile returns the file of the Record in dataDirectory.
 func LocateFile(filesystem vfs.FS, dataDirectory string) statefile.File[Record] {
 	return statefile.File[Record]{FS: filesystem, Path: filepath.Join(dataDirectory, "absent-validators"), Version: 1}
@@ -75,6 +62,7 @@ type Config struct {
 	Self    quorum.ValidatorIndex
 	// Names has the name of each validator.
 	Names    []string
+	Locator  epochs.Locator
 	Mesh     *p2p.Mesh
 	Payloads *payloadlog.Log
 	File     statefile.File[Record]
@@ -106,7 +94,9 @@ func Open(config Config) (*Service, error) {
 		return nil, fmt.Errorf("%s; repeat `pinchain recover resume-from-backup --absent`, or delete the file if every validator has returned", err.Error())
 	}
 	if err == nil && record.Epoch < config.Network.Epoch() && config.Network.GetParentPayload().Timestamp < record.Time {
-		record = record.moveToEpoch(config.Network)
+		// Another validator's newer backup has led this node into the epoch.
+		record.Peers = config.Locator.FindLaterIndexes(config.Network.Epochs.List()[record.Epoch], record.Peers, config.Network)
+		record.Epoch = config.Network.Epoch()
 		if err := config.File.Write(record); err != nil {
 			return nil, err
 		}

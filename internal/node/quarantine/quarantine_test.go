@@ -6,28 +6,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
 )
 
-// The change removes validator 1, so the absent validator 3 gets index 2.
+// Validators 1 to 3 are absent. The change removes 1, renames 2, and gives 3 a new key.
 func TestRecordAppliesInEachEpochThatBeganBeforeTheRestore(t *testing.T) {
 	first := protocoltest.NewFixture(t, 4)
-	second := first.EndEpoch(t, 5, []protocol.ValidatorKeys{first.Keys[0], first.Keys[2], first.Keys[3]})
+	second := first.EndEpoch(t, 5, []protocol.ValidatorKeys{first.Keys[0], first.Keys[2], protocoltest.DeriveKeys(9, 1)[0]}, func(change *protocol.NetworkChange) {
+		change.Validators[2].Name = "d"
+	})
+	locator := epochs.Locator{Genesis: epochs.Roster{Names: []string{"a", "b", "c", "d"}}}
 	changeTime := second.Network.GetParentPayload().Timestamp
 	for restoreTime, expected := range map[protocol.Timestamp]*Record{
-		changeTime + 1: {Epoch: 1, Peers: []quorum.ValidatorIndex{2}, Time: changeTime + 1},
+		changeTime + 1: {Epoch: 1, Peers: []quorum.ValidatorIndex{1, 2}, Time: changeTime + 1},
 		changeTime:     nil,
 	} {
 		file := LocateFile(vfs.NewMem(), "/")
-		require.NoError(t, file.Write(Record{Peers: []quorum.ValidatorIndex{1, 3}, Time: restoreTime}))
+		require.NoError(t, file.Write(Record{Peers: []quorum.ValidatorIndex{1, 2, 3}, Time: restoreTime}))
 		for range 2 { // The second one is after a restart.
-			s, err := Open(Config{Network: second.Network, Names: make([]string, 3), Mesh: p2ptest.NewCluster(t, second).Meshes[0], File: file})
+			s, err := Open(Config{Network: second.Network, Names: make([]string, 3), Locator: locator, Mesh: p2ptest.NewCluster(t, second).Meshes[0], File: file})
 			require.NoError(t, err)
 			require.Equal(t, expected, s.GetRecord())
-			require.Equal(t, expected != nil, len(s.peers) == 1)
+			require.Equal(t, expected != nil, len(s.peers) == 2)
 		}
 	}
 }

@@ -6,10 +6,11 @@
 
 **Cause.** The permission to vote covered later epochs, but the record of the restore did not. A validator that a newer backup had led into epoch 1 no longer knew that it was restored.
 
-**Fix.** The record moves into each epoch that began before the command. The absent validators move with it by their keys, so they also stay in quarantine.
+**Fix.** The record moves into each epoch that began before the command. The absent validators move with it by their keys or names, so they also stay in quarantine.
+A first version used only the keys. Another model tester then showed that an absent validator whose key the change had replaced still imposed its discarded blocks.
 
 **Elsewhere.** Only the first end of an offer was checked. If the node already had that one, it adopted the others unchecked. Each new end is now checked.
 
 **Cost.** One small file write when such an epoch starts.
 
-**Tests.** `TestRecordAppliesInEachEpochThatBeganBeforeTheRestore` and `TestKnownEndDoesNotVouchForTheLaterEndsOfAnOffer` failed without the fix. The tester's script passes.
+**Tests.** `TestRecordAppliesInEachEpochThatBeganBeforeTheRestore` and `TestKnownEndDoesNotVouchForTheLaterEndsOfAnOffer` failed without the fix. Both testers' scripts pass.
