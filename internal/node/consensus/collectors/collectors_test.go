@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -57,9 +58,42 @@ func TestValidatorIsRemoteOnlyIfAQuorumClaimsToBeNearer(t *testing.T) {
 				probe.QuorumRoundTrip++
 			}
 			locator.AddProbe(now, quorum.ValidatorIndex(peer), probe)
+			locator.AddProbe(now, quorum.ValidatorIndex(peer), probe)
 			locator.AddProbe(now+time.Second, quorum.ValidatorIndex(peer), probe) // A sample under load changes nothing.
 		}
 		require.Equal(t, nearerCount >= set.Quorum(), locator.BuildTopology(now+time.Second).IsRemote, "%d are nearer", nearerCount)
+	}
+}
+
+// isEverRemote lets the peers of validator 0 claim a short round trip, and delays their probe of each second by getDelay.
+func isEverRemote(getDelay func(second int) time.Duration) bool {
+	set, _ := quorumtest.NewSet(4)
+	locator := NewLocator(set, 0, 0)
+	for second := range 100 {
+		now := time.Duration(second+3) * time.Second
+		for peer := quorum.ValidatorIndex(1); peer < 4; peer++ {
+			// Each sample is longer than the last, so that none renews the shortest one.
+			locator.AddProbe(now, peer, Probe{Echo: now - getDelay(second) - time.Duration(second+1)*time.Microsecond, QuorumRoundTrip: time.Millisecond})
+		}
+		if locator.BuildTopology(now).IsRemote {
+			return true
+		}
+	}
+	return false
+}
+
+func TestOnlyALastingDelayMakesAValidatorRemote(t *testing.T) {
+	for firstSecond := range 65 {
+		delaySeconds := func(secondCount int) func(int) time.Duration {
+			return func(second int) time.Duration {
+				if second >= firstSecond && second < firstSecond+secondCount {
+					return 2 * remoteMargin
+				}
+				return 0
+			}
+		}
+		assert.False(t, isEverRemote(delaySeconds(2)), "two late probes from second %d on", firstSecond)
+		assert.True(t, isEverRemote(delaySeconds(35)), "35 late probes from second %d on", firstSecond)
 	}
 }
 

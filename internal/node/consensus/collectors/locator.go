@@ -16,6 +16,8 @@ const (
 	maxGroupRoundTrip = 20 * time.Millisecond
 	// sampleLifetime is how long one short round trip keeps a peer near. Load only lengthens round trips.
 	sampleLifetime = 30 * time.Second
+	// A round trip is the shortest of the last maxSampleCount samples. Before minRemoteSampleCount, it may be that of one stall.
+	maxSampleCount, minRemoteSampleCount = int(sampleLifetime / ProbeInterval), 3
 	// remoteMargin is the gain in the round trip to a quorum that is worth a change of leader.
 	remoteMargin = 50 * time.Millisecond
 )
@@ -36,8 +38,10 @@ type peerRecord struct {
 	// lastProbe is nil until the first one arrives.
 	lastProbe             *Probe
 	receivedAt, nearUntil time.Duration
-	// roundTrip is the shortest sample since measuredAt, or 0.
-	roundTrip, measuredAt time.Duration
+	// samples is a ring buffer, to which sampleCount samples have been added. roundTrip is its shortest one, or 0.
+	samples     [maxSampleCount]time.Duration
+	sampleCount int
+	roundTrip   time.Duration
 }
 
 func (p *peerRecord) isResponsive(now time.Duration) bool {
@@ -47,6 +51,14 @@ func (p *peerRecord) isResponsive(now time.Duration) bool {
 func (p *peerRecord) isNear(now time.Duration) bool { return now < p.nearUntil && p.isResponsive(now) }
 
 func (p *peerRecord) getRoundTrip() time.Duration { return p.roundTrip }
+
+// getConfirmedRoundTrip returns the least positive duration while the peer has too few samples to count as far.
+func (p *peerRecord) getConfirmedRoundTrip() time.Duration {
+	if p.sampleCount < minRemoteSampleCount {
+		return min(p.roundTrip, 1)
+	}
+	return p.roundTrip
+}
 
 // Locator is the deterministic state machine that derives a Topology from probes. Times are readings
 // of one monotonic clock. It is not safe for concurrent use.
@@ -66,7 +78,8 @@ func NewLocator(set *quorum.Set, self quorum.ValidatorIndex, now time.Duration) 
 // SendProbes calls send for each peer.
 func (l *Locator) SendProbes(now time.Duration, send func(quorum.ValidatorIndex, Probe)) {
 	group, quorumRoundTrip := l.findOwnGroup(now), l.computeQuorumRoundTrip(now)
-	for index, peer := range l.peers {
+	for index := range l.peers {
+		peer := &l.peers[index]
 		probe := Probe{SentAt: now, Group: group, QuorumRoundTrip: quorumRoundTrip}
 		if peer.lastProbe != nil {
 			probe.Echo = peer.lastProbe.SentAt + now - peer.receivedAt
@@ -91,9 +104,9 @@ func (l *Locator) AddProbe(now time.Duration, from quorum.ValidatorIndex, probe 
 	if sample <= maxGroupRoundTrip {
 		peer.nearUntil = now + sampleLifetime
 	}
-	if peer.roundTrip == 0 || sample <= peer.roundTrip || now-peer.measuredAt >= sampleLifetime {
-		peer.roundTrip, peer.measuredAt = sample, now
-	}
+	peer.samples[peer.sampleCount%maxSampleCount] = sample
+	peer.sampleCount++
+	peer.roundTrip = slices.Min(peer.samples[:min(peer.sampleCount, maxSampleCount)])
 }
 
 // findNthShortest returns the nth lowest of the positive durations of the responsive peers, or 0 if there are fewer.
@@ -118,7 +131,7 @@ func (l *Locator) computeQuorumRoundTrip(now time.Duration) time.Duration {
 // members of this validator's nearest quorum, because Byzantine peers can delay their probes to it alone.
 func (l *Locator) isRemote(now time.Duration) bool {
 	claimed := l.findNthShortest(now, l.quorumSize, func(peer *peerRecord) time.Duration { return peer.lastProbe.QuorumRoundTrip })
-	return claimed > 0 && l.findNthShortest(now, l.quorumSize-1-l.maxFaulty, (*peerRecord).getRoundTrip)-claimed >= remoteMargin
+	return claimed > 0 && l.findNthShortest(now, l.quorumSize-1-l.maxFaulty, (*peerRecord).getConfirmedRoundTrip)-claimed >= remoteMargin
 }
 
 func (l *Locator) findOwnGroup(now time.Duration) quorum.ValidatorIndex {
@@ -139,7 +152,8 @@ func (l *Locator) BuildTopology(now time.Duration) Topology {
 	groups[l.findOwnGroup(now)] = []quorum.ValidatorIndex{l.self}
 	var nearPeers, outerPeers []quorum.ValidatorIndex
 	quorumRoundTrip := l.computeQuorumRoundTrip(now)
-	for index, peer := range l.peers {
+	for index := range l.peers {
+		peer := &l.peers[index]
 		if peer.isNear(now) {
 			nearPeers = append(nearPeers, quorum.ValidatorIndex(index))
 		} else if quorumRoundTrip > 0 && peer.roundTrip > quorumRoundTrip+maxGroupRoundTrip {
