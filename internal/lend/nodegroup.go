@@ -104,11 +104,14 @@ func (g *NodeGroup) StorageAt(ctx context.Context, account common.Address, key c
 	return QueryAnyNode(ctx, g, func(ctx context.Context, node Node) ([]byte, error) { return node.StorageAt(ctx, account, key, number) })
 }
 
-// PreferNextNode makes the reads of r start at another member, if its node is a NodeGroup.
-func (r *Reader) PreferNextNode() {
+// PreferNode makes the reads of r start at the member at index, modulo the number of members.
+func (r *Reader) PreferNode(index int64) {
 	group := toGroup(r.node)
-	group.preferredIndex.Store((group.preferredIndex.Load() + 1) % int64(len(group.members)))
+	group.preferredIndex.Store(index % int64(len(group.members)))
 }
+
+// PreferNextNode makes them start at the member after the current one.
+func (r *Reader) PreferNextNode() { r.PreferNode(toGroup(r.node).preferredIndex.Load() + 1) }
 
 func (g *NodeGroup) getGroup() *NodeGroup { return g }
 

@@ -17,6 +17,8 @@ import (
 type Lies struct {
 	// ResultsByView replaces the results of the contract's views.
 	ResultsByView map[string][]any
+	// HidesGasBalance makes the read of lend.Client.CheckGasBalance return 0.
+	HidesGasBalance bool
 	// TimeOffset is added to the timestamp of each header, in seconds.
 	TimeOffset uint64
 }
@@ -49,6 +51,8 @@ func (m groupMember) CallContract(ctx context.Context, message ethereum.CallMsg,
 	contractABI := contracts.NewDolmenLend().GetABI()
 	if method, err := contractABI.MethodById(message.Data); err == nil && m.lies.ResultsByView[method.Name] != nil {
 		return method.Outputs.Pack(m.lies.ResultsByView[method.Name]...)
+	} else if message.To == nil && m.lies.HidesGasBalance {
+		return common.Hash{}.Bytes(), nil
 	}
 	return serveRequest(m, func() ([]byte, error) { return m.Node.CallContract(ctx, message, height) })
 }

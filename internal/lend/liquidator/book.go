@@ -79,7 +79,7 @@ func newBook(c *lend.Client) *book {
 }
 
 // updateLoans brings b to the latest block, which is at least minHeight. It reads all positions at first, and if it cannot
-// follow the events. It keeps its progress on failure.
+// follow the events.
 func (b *book) updateLoans(ctx context.Context, minHeight uint64) error {
 	if err := b.followEvents(ctx, minHeight); err != nil {
 		return err

@@ -39,6 +39,9 @@ type Liquidator struct {
 	Logger       *slog.Logger
 
 	book *book
+	// turnIndex selects the node of each round. Each serves one sweep from its start, so none can hide a position or the
+	// price for longer. A failed read ends the sweep. A change of the node within a round does not change the order.
+	turnIndex int64
 	// receiptHeight is the block of the last seizure.
 	receiptHeight uint64
 	seizureCount  int
@@ -66,25 +69,20 @@ type round struct {
 }
 
 // RunRound implements service.Loop.RunRound. It seizes deposits, from the worst position on, until no further seizure is possible.
-func (l *Liquidator) RunRound(ctx context.Context) (_ service.Report, err error) {
-	defer func() {
-		if err != nil {
-			l.Client.PreferNextNode()
-		}
-	}()
+func (l *Liquidator) RunRound(ctx context.Context) (service.Report, error) {
 	if l.book == nil {
 		l.book = newBook(l.Client)
+	} else if l.book.sweepIndex == 0 {
+		l.turnIndex++
 	}
-	// Each node serves one whole sweep in turn, so none can hide a position or the price for longer.
-	if l.book.isLoaded && l.book.sweepIndex == 0 {
-		l.Client.PreferNextNode()
-	}
+	l.Client.PreferNode(l.turnIndex)
 	startTime, wasLoaded, lastHeight := time.Now(), l.book.isLoaded, l.book.height
-	err = l.book.updateLoans(ctx, l.receiptHeight)
+	err := l.book.updateLoans(ctx, l.receiptHeight)
 	if err == nil && wasLoaded {
 		_, err = l.book.advanceSweep(ctx)
 	}
 	if err != nil {
+		l.book.sweepIndex = 0
 		return service.Report{}, err
 	}
 	scanTime := time.Since(startTime)

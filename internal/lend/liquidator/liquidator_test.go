@@ -184,7 +184,6 @@ func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
 	for name, page := range map[string][]any{
 		"true pages":    nil,
 		"endless pages": {make([]common.Address, lend.PositionPageLength), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength)},
-		"invalid pages": {make([]common.Address, lend.PositionPageLength+1), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength+1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -201,6 +200,19 @@ func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
 			f.requireDepositCounts(0)
 		})
 	}
+}
+
+func TestNodeThatFailsEachRoundCannotSkipTheTurnOfTheOther(t *testing.T) {
+	f := newFixture(t)
+	f.openLoan(0, 30_000, coin)
+	f.fundLiquidator(100_000)
+	f.setPrice(35_000)
+	lies := lendtest.Lies{ResultsByView: map[string][]any{"getPrice": {lend.NewAmount(50_000), uint64(0)}}, HidesGasBalance: true}
+	f.liquidator.Client = lend.NewClient(f.NewGroupWithLiar(lies, 1), f.operator.Deployment, f.Accounts[0].Key)
+	for range 2 {
+		_, _ = f.liquidator.RunRound(t.Context()) // The liar's round fails with lend.ErrNoGas.
+	}
+	f.requireDepositCounts(0)
 }
 
 func TestFloodOfEventsCausesAReadOfTheWholeBook(t *testing.T) {

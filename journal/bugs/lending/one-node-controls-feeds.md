@@ -10,8 +10,8 @@
 
 A snapshot of agreeing nodes was rejected: with one of two nodes down, the feed would stop.
 
-**Elsewhere.** The liquidator also stayed with one node, which could hide a crash for ever. It now changes its node after each sweep. A second tester then kept a sweep from ending, with invented pages or heights. So a receipt must prove the book's length each time it doubles, and a failure, a timeout or a plan without any seizure changes the node too. The custodian already takes each node in turn.
+**Elsewhere.** The liquidator also stayed with one node, which could hide a crash for ever. It now changes its node after each sweep. A second tester then kept a sweep from ending, with invented pages or heights. So a receipt must prove the book's length each time it doubles, and a timeout or a plan without any seizure changes the node for the rest of the round. A counter selects the node of each sweep, because two relative changes in a row returned to the liar of two nodes. The custodian already takes each node in turn.
 
 **Cost.** One more transaction for each fee report, and a few reads at each node in each round.
 
-**Tests.** `TestOneNodeNeitherChoosesNorSuppressesAReport`, `TestNodeThatHidesTheCrashDelaysOnlyOneSweep`.
+**Tests.** `TestOneNodeNeitherChoosesNorSuppressesAReport`, `TestNodeThatHidesTheCrashDelaysOnlyOneSweep`, `TestNodeThatFailsEachRoundCannotSkipTheTurnOfTheOther`.
