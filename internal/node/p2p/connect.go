@@ -130,6 +130,7 @@ func (b *dialBackoff) waitForRetry(ctx context.Context) {
 func (m *Mesh) dialUntilConnected(ctx context.Context, peer *peer, lane lane, backoff *dialBackoff) *tls.Conn {
 	for isRetry := false; m.waitUntilNeeded(ctx, peer); isRetry = true {
 		connection, err := m.dialPeer(ctx, peer.index, lane)
+		peer.hasRefusedKey.Store(isKeyRefusal(err))
 		if err == nil || ctx.Err() != nil {
 			return connection
 		}

@@ -49,8 +49,3 @@ func (m *Mesh) CountLinks() (count int) {
 	}
 	return count
 }
-
-// WaitUntilNeeded is waitUntilNeeded for the validator at index.
-func (m *Mesh) WaitUntilNeeded(ctx context.Context, index quorum.ValidatorIndex) bool {
-	return m.waitUntilNeeded(ctx, m.peers[index])
-}

@@ -3,8 +3,10 @@ package p2p
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"golang.org/x/time/rate"
@@ -61,16 +63,25 @@ func (c Config) validateFollowers() error {
 	return nil
 }
 
-// waitUntilNeeded reports whether the mesh still dials. For one of Config.FallbackPeers, it first waits until no other validator
-// is connected after maxRetryDelay, in which those have had an attempt.
-func (m *Mesh) waitUntilNeeded(ctx context.Context, peer *peer) bool {
-	isPreferred := func(index quorum.ValidatorIndex) bool { return !slices.Contains(m.config.FallbackPeers, index) }
-	for !isPreferred(peer.index) && concurrency.Sleep(ctx, maxRetryDelay) && !m.isRetired.Load() {
-		if !slices.ContainsFunc(m.ListConnectedPeers(), isPreferred) {
-			break
+// waitUntilNeeded reports whether the mesh still dials. For one of Config.FallbackPeers, it first waits until every other validator
+// that it dials has refused this node's key. One that is only down is no reason, because the operator has not chosen the fallbacks.
+func (m *Mesh) waitUntilNeeded(ctx context.Context, target *peer) bool {
+	isFallback := func(p *peer) bool { return slices.Contains(m.config.FallbackPeers, p.index) }
+	mayServe := func(p *peer) bool { return m.config.dialsPeer(p.index) && !isFallback(p) && !p.hasRefusedKey.Load() }
+	for ctx.Err() == nil && !m.isRetired.Load() {
+		if !isFallback(target) || !slices.ContainsFunc(m.peers[:len(m.config.PeerAddresses)], mayServe) {
+			return true
 		}
+		concurrency.Sleep(ctx, maxRetryDelay)
 	}
-	return ctx.Err() == nil && !m.isRetired.Load()
+	return false
+}
+
+// isKeyRefusal reports whether err has the alert of a failed tls.Config.VerifyConnection, whose type crypto/tls does not export.
+func isKeyRefusal(err error) bool {
+	const badCertificate tls.AlertError = 42
+	remote, isOperationError := errors.AsType[*net.OpError](err)
+	return isOperationError && remote.Err.Error() == badCertificate.Error()
 }
 
 // permitsPeer reports whether the peer of l may use a channel or service.

@@ -109,12 +109,19 @@ func TestFollowerWhoseUpstreamRefusesItConnectsToAFallback(t *testing.T) {
 	require.Equal(t, []quorum.ValidatorIndex{1}, follower.ListConnectedPeers())
 }
 
-func TestFallbackIsNotNeededWhileAnUpstreamIsConnected(t *testing.T) {
+// Validator 0 does not run.
+func TestFollowerWhoseUpstreamIsDownDialsNoFallback(t *testing.T) {
 	t.Parallel()
-	cluster, follower, _ := newFollowerCluster(t, 0)
-	startFollower(t, cluster, follower)
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	cluster, follower, _ := newFollowerCluster(t, 1)
+	cluster.StartMesh(1)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	require.True(t, follower.WaitUntilNeeded(t.Context(), 1))
-	require.False(t, follower.WaitUntilNeeded(ctx, 0))
+	result := make(chan error)
+	go func() { result <- follower.Run(ctx) }()
+	var linkCount int
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		linkCount += len(follower.ListConnectedPeers())
+	}
+	require.NoError(t, <-result)
+	require.Zero(t, linkCount)
 }

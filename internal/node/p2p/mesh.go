@@ -43,7 +43,7 @@ type Config struct {
 	// PeerAddresses holds a host:port for each validator index. The entry of Self may be empty.
 	// A follower leaves the entries of the validators that it does not dial empty.
 	PeerAddresses []string
-	// FallbackPeers are validators that a follower dials only while it is connected to no other one.
+	// FallbackPeers are validators that a follower dials only while all others refuse its key.
 	FallbackPeers []quorum.ValidatorIndex
 	// FollowerKeys holds the identity keys of the followers that may connect.
 	FollowerKeys []hexutil.Bytes

@@ -38,6 +38,8 @@ type peer struct {
 	requestSlots, serveSlots *semaphore.Weighted
 	limits                   *peerLimits
 	isQuarantined            atomic.Bool
+	// hasRefusedKey is set if the last dial failed because the peer does not admit this node.
+	hasRefusedKey atomic.Bool
 }
 
 func newPeer(index quorum.ValidatorIndex) *peer {

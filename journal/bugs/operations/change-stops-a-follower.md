@@ -9,7 +9,9 @@
 **Fix.** The reply to a probe has the validator's allowed keys, and those of them that are connected. `check`, `sign` and `submit` refuse a change unless a new validator lists each key that is connected to a departing one. `--give-up followers` overrides that, so a lying validator cannot prevent its removal.
 
 **Second find.** An independent model tester replaced an upstream under the same name. Another validator listed the key, so the checks passed, but the follower dialed the others only if none of its names remained.
-After a change it now dials them within a second whenever no upstream is connected. `TestFollowerFallsBackToTheOtherValidatorsAfterAChange` and `TestFollowerWhoseUpstreamRefusesItConnectsToAFallback` cover that, and the tester's script passes in both variants.
+After a change it now dials them if all its upstreams refuse its key. `TestFollowerFallsBackToTheOtherValidatorsAfterAChange` and `TestFollowerWhoseUpstreamRefusesItConnectsToAFallback` cover that, and the tester's script passes in both variants.
+
+**A regression.** The first version fell back whenever no upstream was connected. That tester restarted an upstream after a restore: the follower dialed the absent validator, and exited at its discarded blocks. `TestFollowerWhoseUpstreamIsDownDialsNoFallback` fails with that rule.
 
 **Rejected.** Letting the new validators inherit the keys. Each operator decides whom a validator serves, and a validator that is removed for its leaked key could then admit anyone.
 Comparing the allowed keys alone: the entry of a follower that no longer exists would block the change.
