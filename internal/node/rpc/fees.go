@@ -18,7 +18,7 @@ import (
 
 // MaxPriorityFeePerGas implements eth_maxPriorityFeePerGas. Like a send, it does not wait for a worker.
 func (api ethAPI) MaxPriorityFeePerGas(ctx context.Context) (json.RawMessage, error) {
-	return api.server.admitRequest(ctx, func(context.Context) (any, error) {
+	return api.server.admitRead(ctx, func(context.Context) (any, error) {
 		if err := api.server.checkFollowing(); err != nil {
 			return nil, err
 		}

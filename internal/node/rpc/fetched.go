@@ -61,7 +61,7 @@ func (s *Server) serveFetched(ctx context.Context, needsLatest bool, read fetche
 		return result, err
 	}
 	// The fetched blocks confirm the request, so it needs no lease once the node has executed them.
-	return s.admitRequest(readiness.AcceptFetchedBlocks(ctx), func(ctx context.Context) (any, error) {
+	return s.admitRead(readiness.AcceptFetchedBlocks(ctx), func(ctx context.Context) (any, error) {
 		if err := s.confirmLatest(ctx); err != nil {
 			return nil, err
 		}

@@ -54,7 +54,7 @@ func (api ethAPI) GetFilterChanges(ctx context.Context, id ethrpc.ID) (json.RawM
 	if filter == nil {
 		return nil, errFilterNotFound
 	}
-	return api.server.admitRequest(ctx, func(ctx context.Context) (any, error) {
+	return api.server.admitRead(ctx, func(ctx context.Context) (any, error) {
 		if err := api.server.confirmLatest(ctx); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -37,16 +38,17 @@ func (n *testNode) startHeldCall(method string, parameters ...any) (waitForResul
 
 func TestRequestsAfterAPauseWaitForTheLease(t *testing.T) {
 	node, advanceClock := startPausableNode(t)
-	sender := node.Accounts[0].Address
-	for method, parameters := range map[string][]any{
-		"eth_sendRawTransaction":  {hexutil.Bytes(mustSucceed(node.signTransfer(0).MarshalBinary())(t))},
-		"eth_fillTransaction":     {jsonObject{"from": sender, "to": common.Address{1}}},
-		"eth_estimateGas":         {jsonObject{"from": sender, "to": common.Address{1}}},
-		"eth_getTransactionCount": {sender, "pending"},
-		"eth_feeHistory":          {1, "latest", []int{50}},
-		"eth_blockNumber":         nil,
-		"eth_getBalance":          {sender, "0x1"},
-	} {
+	block := node.commitBlock(node.signTransfer(0))
+	sender, filter := block.Senders[0], mustSucceed(node.callMethod("eth_newFilter", jsonObject{}))(t)
+	call := jsonObject{"from": sender, "to": common.Address{1}}
+	parametersByMethod := listImmutableReads(block)
+	maps.Copy(parametersByMethod, map[string][]any{
+		"eth_sendRawTransaction": {hexutil.Bytes(mustSucceed(node.signTransfer(0).MarshalBinary())(t))},
+		"eth_fillTransaction":    {call}, "eth_estimateGas": {call}, "eth_call": {call}, "eth_getTransactionCount": {sender, "pending"},
+		"eth_feeHistory": {1, "latest", []int{50}}, "eth_gasPrice": nil, "eth_maxPriorityFeePerGas": nil, "eth_blockNumber": nil,
+		"eth_newBlockFilter": nil, "eth_getFilterChanges": {filter}, "eth_getFilterLogs": {filter}, "pin_getPin": nil,
+	})
+	for method, parameters := range parametersByMethod {
 		node.currentError.Store(errkind.Unavailablef("the lease has ended"))
 		advanceClock(6 * time.Second)
 		waitForResult := node.startHeldCall(method, parameters...)

@@ -40,6 +40,17 @@ func (s *Server) admitRequest(ctx context.Context, handle handler) (json.RawMess
 	}
 }
 
+// admitRead is admitRequest for a read that needs the lease. After a pause, handle may run again once it has failed.
+func (s *Server) admitRead(ctx context.Context, handle handler) (json.RawMessage, error) {
+	return s.admitRequest(ctx, func(ctx context.Context) (result any, err error) {
+		err = s.retryAfterPause(ctx, func() (err error) {
+			result, err = handle(ctx)
+			return err
+		})
+		return result, err
+	})
+}
+
 // runOnWorker encodes the result on the worker too, because for large results that is most of the work.
 // handle may run again after it has failed; see fairshare.Pool.RunTask.
 func (s *Server) runOnWorker(ctx context.Context, handle handler) (json.RawMessage, error) {
@@ -153,20 +164,16 @@ func (s *Server) readChain(ctx context.Context, isUnconfirmed bool, read chainRe
 // serveChain serves a read of the certified chain. Unless needsLatest is set, read first gets an unconfirmed snapshot,
 // and runs again on a confirmed one only if it returns errUnconfirmed.
 func (s *Server) serveChain(ctx context.Context, needsLatest bool, read chainReader) (json.RawMessage, error) {
-	return s.admitRequest(ctx, func(ctx context.Context) (any, error) {
-		var encoding json.RawMessage
-		err := s.retryAfterPause(ctx, func() (err error) {
-			if !needsLatest {
-				if encoding, err = s.readChain(ctx, true, read); !errors.Is(err, errUnconfirmed) {
-					return err
-				}
+	return s.admitRead(ctx, func(ctx context.Context) (any, error) {
+		if !needsLatest {
+			if encoding, err := s.readChain(ctx, true, read); !errors.Is(err, errUnconfirmed) {
+				return encoding, err
 			}
-			if err = s.confirmLatest(ctx); err == nil {
-				encoding, err = s.readChain(ctx, false, read)
-			}
-			return err
-		})
-		return encoding, err
+		}
+		if err := s.confirmLatest(ctx); err != nil {
+			return nil, err
+		}
+		return s.readChain(ctx, false, read)
 	})
 }
 

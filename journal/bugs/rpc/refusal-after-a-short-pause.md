@@ -9,6 +9,8 @@
 **Fix.** A heartbeat detects a pause of the process. For 5 s after one, a request that finds the node unavailable waits until it has a lease, and is then served again. That includes a request that was already running, and a pause of the whole machine.
 All 16 sends then succeeded, at most 1.2 s after the pause. With five nodes on one busy core, a validator needed 2 to 4 s, so a first limit of 3 s was too short.
 
+**Elsewhere.** An independent model tester found that the first version missed `eth_maxPriorityFeePerGas` and `eth_getFilterChanges`, which check the lease by themselves. Reads now share one entry, `admitRead`.
+
 **Rejected.** Holding requests whenever the lease has just ended: a node that is cut off or overloaded would delay the error on which clients with several nodes leave it. A longer lease: it bounds how old an answer may be.
 
 **Cost.** If the node stays behind after a pause, its refusals of the first 5 s come up to 5 s later. Its status reports `syncing` at once.
