@@ -41,19 +41,23 @@ func runSmallOverload(t *testing.T, limit string) report.Report {
 		"dataset={unspent_outputs=2500, accounts=6000, deposits=5000, max_position_deposits=1, claimable_deposits=500, "+limit+"}")
 }
 
+func hasOverloadError(result report.Report) bool {
+	return strings.Contains(strings.Join(slices.Collect(maps.Keys(result.ErrorCounts)), "\n"), "transaction pool is overloaded")
+}
+
 func requireOverloadError(t *testing.T, result report.Report) {
-	require.Contains(t, strings.Join(slices.Collect(maps.Keys(result.ErrorCounts)), "\n"), "transaction pool is overloaded")
+	require.True(t, hasOverloadError(result), "no transaction was refused for the overload; errors: %v", result.ErrorCounts)
 }
 
 func TestOverloadIsRefusedExplicitlyAndEveryTransactionIsAnswered(t *testing.T) {
 	t.Parallel()
 	// The block gas limit admits about 3,500 transactions of this mix, so a block interval of 2 s caps the network
-	// below a third of the scheduled rate. A generator that is late may offer less than that cap. The same overload
-	// must then be refused at an eighth of both the rate and the gas limit.
+	// below a third of the scheduled rate. A generator that is late may offer less than that cap. If nothing
+	// was refused then, the same overload must be refused at an eighth of both the rate and the gas limit.
 	t.Run("gas limit", func(t *testing.T) {
 		runBenchmarkInParallel(t)
 		result := runOverload(t, "--set", "dataset={unspent_outputs=20000, accounts=35000, deposits=30000, max_position_deposits=1, claimable_deposits=3000}")
-		if result.Generators[0].SendLagMaxMs > maxOverloadSendLagMs {
+		if result.Generators[0].SendLagMaxMs > maxOverloadSendLagMs && !hasOverloadError(result) {
 			result = runSmallOverload(t, "block_gas=150_000_000")
 		}
 		requireOverloadError(t, result)
