@@ -107,6 +107,21 @@ func TestExportCountsAnEvictedDeposit(t *testing.T) {
 	}
 	require.Equal(t, lend.MaxPositionDeposits, strings.Count(f.requireOutput("position", ""), "deposit:"))
 	require.Equal(t, lend.MaxPositionDeposits+1, strings.Count(f.requireOutput("export", ""), ",credit,"))
+	_, err := f.runAtNodes("export", firstCreditRaisingNode{f.Node})
+	require.ErrorIs(t, err, lend.ErrLedgerMismatch)
+}
+
+// firstCreditRaisingNode adds a satoshi to the first DepositCredited event of each reply.
+type firstCreditRaisingNode struct{ lend.Node }
+
+func (n firstCreditRaisingNode) FilterLogs(ctx context.Context, query ethereum.FilterQuery) ([]types.Log, error) {
+	logs, err := n.Node.FilterLogs(ctx, query)
+	id := contracts.NewDolmenLend().GetABI().Events[contracts.DolmenLendDepositCreditedEventName].ID
+	if index := slices.IndexFunc(logs, func(log types.Log) bool { return log.Topics[0] == id }); index >= 0 {
+		logs[index].Data = slices.Clone(logs[index].Data)
+		logs[index].Data[len(logs[index].Data)-1]++
+	}
+	return logs, err
 }
 
 // busyNode is a forgetfulNode whose loan book changes after each page of positions.

@@ -96,6 +96,9 @@ func (r *Reader) VisitLedger(ctx context.Context, state *LedgerState, payouts []
 			l.recordMismatch("the contract has written off %s, but the entries total %s", FormatAmount(state.writtenOffDebt), FormatAmount(&l.writtenOffDebt))
 		}
 	}
+	if err := l.reconcileEvictedDeposits(ctx); err != nil {
+		return err
+	}
 	if l.reconcileLists(payouts); errors.Is(l.err, ErrLedgerMismatch) && genesisErr != nil {
 		return fmt.Errorf(`%w; loans in the genesis state need nodes with state.history = "all", and reading it failed: %s`, l.err, genesisErr.Error())
 	}
@@ -259,6 +262,19 @@ func (l *ledger) reconcilePositions(positions []positionTotals) {
 			l.recordMismatch("in block %d, %s has deposits of %d satoshis, but its entries total %d", l.height, position.account, position.depositValue, int64(value))
 		}
 	}
+}
+
+// reconcileEvictedDeposits may read at any later height, because the value of a deposit never changes.
+func (l *ledger) reconcileEvictedDeposits(ctx context.Context) error {
+	for id := range l.isEvicted {
+		deposit, err := readContract(ctx, l.reader.node, l.reader.Deployment.Lend, lendBinding.PackGetDeposit(id), lendBinding.UnpackGetDeposit)
+		if err != nil {
+			return err
+		} else if deposit.Value != l.valueByID[id] {
+			l.recordMismatch("the evicted deposit %s has %d satoshis, but its credit %d", GetOutpoint(deposit), deposit.Value, l.valueByID[id])
+		}
+	}
+	return nil
 }
 
 // reconcileLists follows the last segment. Payouts after the current height have no entries.

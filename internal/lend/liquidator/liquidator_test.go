@@ -184,6 +184,7 @@ func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
 	for name, page := range map[string][]any{
 		"true pages":    nil,
 		"endless pages": {make([]common.Address, lend.PositionPageLength), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength)},
+		"invalid pages": {make([]common.Address, lend.PositionPageLength+1), slices.Repeat([]contracts.PositionView{emptyPosition}, lend.PositionPageLength+1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
@@ -194,9 +195,10 @@ func TestNodeThatHidesTheCrashDelaysOnlyOneSweep(t *testing.T) {
 			f.liquidator.Client = lend.NewClient(f.NewGroupWithLiar(lies, 1), f.operator.Deployment, f.Accounts[0].Key)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // It only ends a stuck test.
 			defer cancel()
-			_, _ = f.liquidator.RunRound(ctx)
-			_, err := f.liquidator.RunRound(ctx)
-			require.NoError(t, err)
+			for range 2 {
+				_, err := f.liquidator.RunRound(ctx)
+				require.NoError(t, err)
+			}
 			f.requireDepositCounts(0)
 		})
 	}
