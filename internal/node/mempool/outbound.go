@@ -11,6 +11,10 @@ import (
 // minForwardedLoad bounds the factor by which small blocks reduce the limit on forwarding.
 const minForwardedLoad = 0.25
 
+// GapTimeout is how long a submission behind a nonce gap is resent after its admission, and after each progress of its sender. Meanwhile
+// other entry nodes may hold the missing nonces, or blocks that this node has not executed yet.
+const GapTimeout = 2 * peerLifetime
+
 // TakeAdmitted returns the submissions since its last call. The first one after it causes an Environment.RequestTick.
 func (p *Pool) TakeAdmitted() []*Entry {
 	p.mutex.Lock()
@@ -154,14 +158,10 @@ func (p *Pool) splitUnordered(minAge time.Duration) (executable []*Entry, blocke
 		if !slices.ContainsFunc(a.submissions, isDue) {
 			continue
 		}
-		submissions := a.submissions
-		// For a while after the sender's last progress, other entry nodes may hold the missing nonces.
-		if now.Sub(a.advancedAt) >= 2*peerLifetime {
-			submissions = submissions[:submissions.findNonce(a.findBlockedNonce(head))]
-		}
-		for _, e := range submissions {
-			if isDue(e) && !isListed[e] {
-				blocked = append(blocked, blockedEntry{e, e.nonce - a.Nonce, now.Sub(e.submission.admittedAt)})
+		blockedNonce, hasAdvanced := a.findBlockedNonce(head), now.Sub(a.advancedAt) < GapTimeout
+		for _, e := range a.submissions {
+			if age := now.Sub(e.submission.admittedAt); isDue(e) && !isListed[e] && (e.nonce < blockedNonce || hasAdvanced || age < GapTimeout) {
+				blocked = append(blocked, blockedEntry{e, e.nonce - a.Nonce, age})
 			}
 		}
 	}

@@ -25,8 +25,8 @@ type Candidate struct {
 	usage time.Duration
 	// round is that of usage, plus at most one for the sender's waiting entries.
 	round int
-	// yieldsTurn means that the sender has had its first turn, and that its tip is enough for the tip list. It then follows the senders
-	// that have only the turn list.
+	// yieldsTurn means that the tip is enough for the tip list, and that the entry exceeds a turn or its sender is heavy. It then
+	// follows all other senders. A lighter one keeps its turns, or a higher tip would lengthen its wait.
 	yieldsTurn bool
 	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
@@ -124,7 +124,8 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 	cost := s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
 	c.usage += cost
 	c.round = computeRound(&c.chain, c.usage, cost)
-	c.yieldsTurn = c.round > 0 && c.Tip >= s.pool.congestion.findTip(topTipDivisor)
+	isLight := cost < turnCost && !s.pool.isHeavy(cost+estimateWaitingCost(&c.chain, cost))
+	c.yieldsTurn = !isLight && c.Tip >= s.pool.congestion.findTip(topTipDivisor)
 	return true
 }
 

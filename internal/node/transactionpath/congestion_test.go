@@ -301,6 +301,24 @@ func TestWalletsThatWinTheTipListLeaveTheTurnsToABusyKey(t *testing.T) {
 	require.GreaterOrEqual(t, keyWork, blockCount*blockInterval*4/10)
 }
 
+func TestLightKeyKeepsItsTurnsAtTheTipOfTheBots(t *testing.T) {
+	const keyCost, botCost, topTip = 2 * time.Millisecond, 110 * time.Millisecond, 9
+	node := newModelNode(t, 0)
+	node.teachCosts(botCost, keyCost)
+	node.forwardTransactions(1, slices.Concat(node.newTransactions(40, newSender, topTip, botCost), node.newTransactions(40, newSender, 1, botCost))...)
+	for range 10 {
+		node.commitProposal()
+	}
+	chain := node.newTransactions(15, 1, topTip, keyCost)
+	node.forwardTransactions(1, chain...)
+	for range 6 {
+		node.commitProposal()
+	}
+	nonce, err := node.chain.GetState(node.tip.Height).GetNonce(mempooltest.GetAddress(1))
+	require.NoError(t, err)
+	require.EqualValues(t, len(chain), nonce)
+}
+
 func TestSenderBehindANonceGapIsRefusedInAnOverloadButShowsNone(t *testing.T) {
 	const botCost = 5 * time.Millisecond
 	node := newModelNode(t, 1)

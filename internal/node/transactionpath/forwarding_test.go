@@ -53,6 +53,18 @@ func TestRetriesBehindAGapStopUntilTheSenderAdvances(t *testing.T) {
 	require.NotEmpty(t, node.runFor(retryInterval))
 }
 
+// A node that catches up after a pause sees a gap before every new nonce, and no progress of the sender.
+func TestNewSubmissionBehindAnOldGapReachesANewLeader(t *testing.T) {
+	node := newModelNode(t, 1)
+	chain := node.newTransactions(4, 1, 1, lightCost)
+	node.submitTransaction(chain[1])
+	node.runFor(gapTimeout + retryInterval)
+	node.submitTransaction(chain[3])
+	node.runFor(10 * time.Millisecond)
+	node.leaders = []quorum.ValidatorIndex{2}
+	require.Equal(t, forwardedByRecipient{2: {chain[3]}}, node.runFor(10*time.Millisecond))
+}
+
 func TestResendsBehindAGapShareAQuarterOfTheByteRate(t *testing.T) {
 	const validatorCount, secondCount = 40, 12
 	node := newModelNetworkNode(t, validatorCount, 1)

@@ -4,13 +4,15 @@
 
 **Cause.** The 64 wallets filled the tip list, and also competed for the turn list. There the key got no more than one of them, whose work decayed between its turns.
 
-**Fix.** After its first turn of 10 ms, a sender whose tip is that of the best-paying third of the recent work follows all senders with a lower tip. If all tip alike, the order is as before.
+**Fix.** A sender whose tip is that of the best-paying third of the recent work follows all others in the turn list, if its next transaction exceeds a turn or a block interval of its work waits.
+
+**A bug of the first version.** Every sender with such a tip yielded after its first turn. An independent model tester showed that a light key then waited longer at the bots' tip than at half of it, because bots with low tips took all turns (`TestLightKeyKeepsItsTurnsAtTheTipOfTheBots`). Counting only the waiting work then undid the fix on real processes, where a call of the highest gas limit is estimated at about 50 ms.
 
 **Result.** On four real validators, with work that takes no CPU time, a key that offered 50 calls a second got 4 to 7 beside the wallets before, and 47 to 53 now.
 The tester's script passed twice on half of the cores that it asks for, where the key stayed under a tenth for 10 and 5 s. Its key follows the suggested tip and so outbids the wallets, and the cores were the limit. A third run there replaced two honest leaders, and one run of the old code replaced one.
 
 **Failed.** Letting a sender's backlog count for up to twice its executed work changed nothing in 141 hard random seeds.
 
-**Cost.** A busy sender with a high tip depends on the tip list while senders with lower tips fill the turn list. Wallets that tip no more than the key still share the turn list with it, and only the base fee stops those.
+**Cost.** Such a sender depends on the tip list while others fill the turn list, so at exactly the bots' tip it can wait longer than below it. Wallets that tip no more than the key, or that each keep a few small transactions waiting, still share the turn list with it, and only the base fee stops those.
 
 **Tests.** `TestWalletsThatWinTheTipListLeaveTheTurnsToABusyKey` and the simulated case "busy key beside costly wallets". `TestBusyKeyKeepsItsThroughputBesideCostlyWalletsWithItsTip` is an expected failure.

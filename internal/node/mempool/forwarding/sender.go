@@ -27,9 +27,8 @@ const (
 	// periodic retry. A new leader gets twice as much, which is half of the send queue.
 	linkBytes = 2 << 20
 	// A blocked submission, such as one behind a nonce gap, may never pay for its copies. So the resends of all entry nodes together use at
-	// most 1/blockedRateDivisor of the network's byte rate. A new leader gets those below maxFreeAge in any case.
+	// most 1/blockedRateDivisor of the network's byte rate. A new leader gets those below mempool.GapTimeout in any case.
 	blockedRateDivisor = 4
-	maxFreeAge         = 10 * time.Second
 	// followerFanout is the number of validators to which a follower forwards.
 	followerFanout = 2
 )
@@ -111,7 +110,7 @@ func (s *Sender) Tick() (deadline time.Time) {
 	if hasReconnected := s.hasReconnected.Swap(false); hasChanged || hasReconnected {
 		s.pool.TakeAdmitted()
 		s.queue, s.resends, s.retriedAt, s.shareCount = nil, nil, now, s.config.Network.ValidatorSet.Size()
-		s.queueResends(s.listResends(now, 0, maxFreeAge), 2*linkBytes)
+		s.queueResends(s.listResends(now, 0, mempool.GapTimeout), 2*linkBytes)
 	}
 	s.sendResends(now)
 	if now.Before(s.nextBatchAt) {
