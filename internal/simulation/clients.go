@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -55,6 +56,8 @@ type Stream struct {
 	Work protocol.Work
 	// Streams with one Callee have one call class, so different work in them makes the estimates wrong.
 	Callee uint64
+	// IsVaried draws each transaction's tip from 1 to Tip, and its work from 1 to 100% of Work. Each power of two of that is a call class.
+	IsVaried bool
 }
 
 // request is a transaction of a Stream.
@@ -62,6 +65,8 @@ type request struct {
 	transaction
 	stream *Stream
 	record *pathcheck.Submission
+	// tipDiscount is subtracted from Stream.Tip.
+	tipDiscount int64
 	// isRetry marks a request that repeats a nonce.
 	isRetry bool
 }
@@ -99,9 +104,15 @@ func (r *scenarioRun) startStream(index int, stream *Stream) {
 			if count > 0 && !stream.IsChain {
 				sender = drawSender()
 			}
-			r.openRequest(&request{stream: stream, transaction: transaction{Transaction: mempooltest.Transaction{
+			next := &request{stream: stream, transaction: transaction{Transaction: mempooltest.Transaction{
 				Sender: sender, Callee: stream.Callee, Work: work, GasLimit: params.MaxTxGas,
-			}}}, weight)
+			}}}
+			if stream.IsVaried {
+				percent := 1 + random.Int64N(100)
+				next.Work = protocol.Work{Total: work.Total * percent / 100, Serial: work.Serial * percent / 100, Bytes: work.Bytes}
+				next.Callee, next.tipDiscount = stream.Callee+uint64(bits.Len64(uint64(percent))), random.Int64N(stream.Tip)
+			}
+			r.openRequest(next, weight)
 		}
 		if stream.Rate > 0 {
 			r.scheduleAfter(time.Duration(random.ExpFloat64()*float64(burstCount*weight)/stream.Rate*float64(time.Second)), submitBurst)
@@ -172,7 +183,7 @@ func (r *scenarioRun) submitRequest(next *request) {
 		if !next.isRetry {
 			next.Nonce = r.workload.nonces[next.Sender]
 		}
-		next.Tip = next.stream.Tip
+		next.Tip = next.stream.Tip - next.tipDiscount
 		if competing := entry.path.GetCompetingTip(); competing != nil {
 			next.Tip = min(next.Tip+competing.Int64()*next.stream.OutbidPercent/100, maxTip)
 		}

@@ -48,3 +48,19 @@ func TestBusyKeyKeepsItsThroughputBesideCostlyWalletsWithItsTip(t *testing.T) {
 	require.Greater(t, float64(window.ReceiptsPerSecond), test.Streams[0].Rate/4, "ceiling")
 	knownbug.ExpectFailure(t, "receipts/s", func(t testing.TB) { test.check(t, result) })
 }
+
+// A transaction takes up to 450 ms of the budget, as one of the highest gas limit does at half of the default rates. These seeds are the
+// four of the first 200 in which a leader is replaced.
+func TestWrongEstimatesOfCostlyTransactionsReplaceNoHonestLeader(t *testing.T) {
+	t.Parallel()
+	const duration = 20 * second
+	var replacedCount int
+	for _, seed := range []uint64{44, 53, 168, 188} {
+		result := runScenario(t, scenario{Seed: seed, Machines: repeatMachine(4, 4, 1), TransactionScale: 8, Duration: duration, Streams: []stream{
+			{Name: "wallets", To: duration, Rate: 8, SenderCount: 10, Tip: idleTip, Work: simulation.CostliestWork.Scale(2), IsVaried: true},
+		}})
+		replacedCount += result.MeasureWindow(0, 2*duration).ReplacedHonestCount
+	}
+	require.LessOrEqual(t, replacedCount, 4, "ceiling")
+	knownbug.ExpectFailure(t, "replaced honest leaders", func(t testing.TB) { require.Zero(t, replacedCount, "replaced honest leaders") })
+}

@@ -11,6 +11,9 @@
 
 The last column includes the changes to saturation and to the timeouts of the same time. Most failures are within a few percent of a bound, so any change of timing moves some seeds in and others out. No bound and nothing that a seed draws was changed.
 
+At 39b4bff9, 27 of the 950 violate a property, and none replaces an honest leader. Part of that gain is the simulator's: it now runs the queue before sender recovery, which took 141 hard seeds from 36 to 24.
+The rest comes from [an earlier end of foreign acknowledgements](leader-starts-overload-two-windows-behind.md), [the order counter](costly-turns-replace-leaders.md), [the turn list](outbidding-wallets-take-the-turns.md) and [lagging validators](lagging-validator-shields-a-censor.md). The table of open seeds below is that of a547a49f; [the manual](../../../docs/testing/simulation.md#the-five-properties) has the present one.
+
 ## Fixed
 
 | Seeds | Cause | Fix | Test |
@@ -43,6 +46,8 @@ Twelve of the 42 have a capacity below 40% of the rates. An independent model re
 | Running the real queue before sender recovery in the simulator | It is the node's defense against the first open cause, and raised those seeds from 60-84% to 83-90%. But the count of failing seeds did not fall, and the busiest user was refused beside bots in about half of the seeds of "5 bots outbid everyone": at its lowest rate the queue admits less than that node's users send. It was not kept then. It is now, because nodes do refuse that user, and a simulation without the queue blamed the leader for work that it never does. |
 | Refusing heavy senders at 300 ms on every node | The busiest user was refused in 9 of 12 seeds with hanging leaders, and the throughput beside bots fell by 5%. |
 | Keeping simulated clients away from a node that is 5 s behind | The reviewer reverted it: a real validator accepts sends up to 20 s behind, so the model had become more lenient. |
+| Pacing the queue only from a lag of three blocks, or of a window on voters | No gain |
+| Denying the queue's half by tip to connections that have overflowed | "5 bots outbid everyone" failed in 2 or 3 of 12 seeds instead of 6, but a gateway's high tips would wait behind others' low ones. |
 | Counting a node's execution lag in the ages | No gain |
 | A longer memory of a sender's usage | The busiest user then followed costly wallets. A smoothed usage of the same size fixed no seed. |
 | Counting up to 100 ms of a sender's backlog in the turn list | The users' median p99 beside bots fell from 1.8 to 1.4 s, but the busiest one was refused after an outage. |

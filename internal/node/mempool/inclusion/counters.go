@@ -47,7 +47,8 @@ func (c *counters) addBlock(block *blockFacts, transaction *execution.Transactio
 	excusedLead := max(block.parentTipLead-c.unexcusedLead, 0)
 	repaidWork := min(excusedLead, max(block.parentTipLead-block.tipLead, 0))
 	order := c.order + time.Duration(float64(lowerWork-repaidWork-otherWork*excusePercent/100)/block.orderDivisor)
-	c.order, c.unexcusedLead = max(order, 0), max(block.tipLead-(excusedLead-repaidWork)+min(order, 0), 0)
+	spareWork := time.Duration(float64(max(-order, 0)) * block.orderDivisor)
+	c.order, c.unexcusedLead = max(order, 0), max(block.tipLead-(excusedLead-repaidWork)-spareWork, 0)
 }
 
 // tipLevel is the work of a block's transactions with at most tip, as the chain time in which that work accrues.

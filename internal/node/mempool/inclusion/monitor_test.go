@@ -120,6 +120,14 @@ func TestNoOrderThatExecutionImposesReachesTheDeadline(t *testing.T) {
 	}
 }
 
+func TestSlowerOrderCounterKeepsTheWholeExcuseOfAHighTip(t *testing.T) {
+	const cost = 250 * time.Millisecond
+	var c counters
+	c.addBlock(&blockFacts{isFull: true, orderDivisor: 3, tipLead: cost, levels: []tipLevel{{ordinaryTip, cost, cost}}}, nil, ordinaryTip)
+	c.addBlock(&blockFacts{isFull: true, orderDivisor: 1, parentTipLead: cost, levels: []tipLevel{{0, cost, cost}}}, nil, ordinaryTip)
+	require.Zero(t, c.getWait())
+}
+
 func TestLeadOfLowerTipsExcusesNoTurns(t *testing.T) {
 	h := newHarness(t)
 	h.declareLate(spec{})
