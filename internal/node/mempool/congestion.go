@@ -216,14 +216,9 @@ func (p *Pool) ageBlockedSubmissions(a *account, elapsed time.Duration) {
 	p.refuseDelayedSender(a, oldestAge, waitingCost)
 }
 
-// isHeavy takes the cost of one sender's waiting transactions.
-func (p *Pool) isHeavy(waitingCost time.Duration) bool {
-	return waitingCost >= p.capacity.BlockInterval
-}
-
 // refuseDelayedSender starts the refusals of a sender whose submissions have waitingCost, if the oldest has waited too long.
 func (p *Pool) refuseDelayedSender(a *account, oldestAge, waitingCost time.Duration) (isRefused bool) {
-	isHeavy := p.isHeavy(waitingCost)
+	isHeavy := waitingCost >= p.capacity.BlockInterval
 	if isRefused = oldestAge >= maxQueueAge || isHeavy && oldestAge >= p.getMaxHeavyAge(); isRefused {
 		p.congestion.isHeavy[a.address] = isHeavy || p.congestion.isHeavy[a.address]
 	}

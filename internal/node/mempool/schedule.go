@@ -25,8 +25,8 @@ type Candidate struct {
 	usage time.Duration
 	// round is that of usage, plus at most one for the sender's waiting entries.
 	round int
-	// yieldsTurn means that the tip is enough for the tip list, and that the entry exceeds a turn or its sender is heavy. It then
-	// follows all other senders. A lighter one keeps its turns, or a higher tip would lengthen its wait.
+	// yieldsTurn means that the tip is enough for the tip list, and that the entry takes a whole turn or more. It then follows
+	// all other senders. A smaller entry keeps its turn, or a higher tip would lengthen its wait.
 	yieldsTurn bool
 	// heapIndexes is indexed by protocol.List, and negative for a heap that lacks the candidate.
 	heapIndexes [2]int
@@ -124,8 +124,7 @@ func (s *Schedule) loadEntry(c *Candidate) bool {
 	cost := s.pool.capacity.ComputeCost(c.Estimate.Work.Work)
 	c.usage += cost
 	c.round = computeRound(&c.chain, c.usage, cost)
-	isLight := cost < turnCost && !s.pool.isHeavy(cost+estimateWaitingCost(&c.chain, cost))
-	c.yieldsTurn = !isLight && c.Tip >= s.pool.congestion.findTip(topTipDivisor)
+	c.yieldsTurn = cost >= turnCost && c.Tip >= s.pool.congestion.findTip(topTipDivisor)
 	return true
 }
 
