@@ -39,13 +39,16 @@ func TestFalseSaturationRaisesNoBaseFeeAtHalfOfTheRates(t *testing.T) {
 	knownbug.ExpectFailure(t, "the base fee is", func(t testing.TB) { requireMinimumBaseFee(t, result) })
 }
 
-func TestBusyKeyKeepsItsThroughputBesideCostlyWalletsWithItsTip(t *testing.T) {
+func TestBusyKeyKeepsItsThroughputBesideWalletsWithSmallTransactions(t *testing.T) {
 	t.Parallel()
 	test := newBusyKey()
-	test.Seed, test.Streams[1].Tip = *firstSeed, idleTip
+	const divisor = 32 // A transaction then takes less than a turn.
+	wallets := &test.Streams[1]
+	wallets.Rate, wallets.Work = wallets.Rate*divisor/2, protocol.Work{Total: wallets.Work.Total / divisor, Serial: wallets.Work.Serial / divisor}
+	test.Seed = *firstSeed
 	result := runScenario(t, test.scenario)
 	window := result.MeasureWindow(4*second, result.Duration, "key")
-	require.Greater(t, float64(window.ReceiptsPerSecond), test.Streams[0].Rate/4, "ceiling")
+	require.Greater(t, float64(window.ReceiptsPerSecond), test.Streams[0].Rate/30, "ceiling")
 	knownbug.ExpectFailure(t, "receipts/s", func(t testing.TB) { test.check(t, result) })
 }
 

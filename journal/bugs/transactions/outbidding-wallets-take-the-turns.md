@@ -13,6 +13,6 @@ The tester's script passed twice on half of the cores that it asks for, where th
 
 **Failed.** Letting a sender's backlog count for up to twice its executed work changed nothing in 141 hard random seeds.
 
-**Cost.** Such a sender depends on the tip list while others fill the turn list, so at exactly the bots' tip it can wait longer than below it. Wallets that tip no more than the key, or that send small transactions, still share the turn list with it, and only the base fee stops those.
+**Cost.** Such a sender depends on the tip list while others fill the turn list, so at exactly the bots' tip it can wait longer than below it. Wallets that send smaller transactions still share the turn list with it, and only the base fee stops those.
 
-**Tests.** `TestWalletsThatWinTheTipListLeaveTheTurnsToABusyKey` and the simulated case "busy key beside costly wallets". `TestBusyKeyKeepsItsThroughputBesideCostlyWalletsWithItsTip` is an expected failure.
+**Tests.** `TestWalletsThatWinTheTipListLeaveTheTurnsToABusyKey` and the simulated case "busy key beside costly wallets". `TestBusyKeyKeepsItsThroughputBesideWalletsWithSmallTransactions` is an expected failure.
