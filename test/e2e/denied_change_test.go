@@ -38,18 +38,26 @@ func TestFollowerIgnoresADiscardedChange(t *testing.T) {
 
 	follower := n.startFollower()
 	warningPattern := regexp.MustCompile("ignoring a change")
+	requireCurrentFollower := func() {
+		receipt := n.sendTransfer(0)
+		waitForStatus(t, follower.Client, func(status pinapi.NodeStatus) bool {
+			return isCurrent(status) && status.Epoch == 0 && status.CertifiedHeight >= receipt.BlockNumber.Uint64()
+		})
+	}
+	restartFollower := func(upstream ...string) {
+		process.Stop(follower.process)
+		config, err := node.LoadConfig(follower.configPath)
+		require.NoError(t, err)
+		config.Follower.Upstream = upstream
+		require.NoError(t, configfile.WriteTOML(follower.configPath, config, 0o600))
+		require.NoError(t, os.Truncate(follower.configPath+".log", 0))
+		follower.process = startNodeProcess(t, follower.configPath)
+	}
 	waitForLogMatch(t, follower.configPath, warningPattern)
-	receipt := n.sendTransfer(0)
-	waitForStatus(t, follower.Client, func(status pinapi.NodeStatus) bool {
-		return isCurrent(status) && status.Epoch == 0 && status.CertifiedHeight >= receipt.BlockNumber.Uint64()
-	})
+	requireCurrentFollower()
 
-	process.Stop(follower.process)
-	config, err := node.LoadConfig(follower.configPath)
-	require.NoError(t, err)
-	config.Follower.Upstream = []string{"validator-3"}
-	require.NoError(t, configfile.WriteTOML(follower.configPath, config, 0o600))
-	require.NoError(t, os.Truncate(follower.configPath+".log", 0))
-	startNodeProcess(t, follower.configPath)
+	restartFollower("validator-3") // It cannot become current before it has asked for the end.
 	waitForLogMatch(t, follower.configPath, warningPattern)
+	restartFollower("validator-0", "validator-1")
+	requireCurrentFollower()
 }

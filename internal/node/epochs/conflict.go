@@ -95,11 +95,11 @@ func (s *Service) hasRunningValidator(offered *protocol.Network) bool {
 	for _, validator := range offered.GetParentPayload().Change.Validators {
 		addresses = append(addresses, validator.Address)
 	}
-	indexes := listValidators(offered)
-	if s.config.Restore != nil {
-		absentPeers := s.config.Locator.FindLaterIndexes(s.config.Network, s.config.Restore.AbsentPeers, offered)
-		indexes = slices.DeleteFunc(indexes, func(index quorum.ValidatorIndex) bool { return slices.Contains(absentPeers, index) })
-	}
+	// An absent validator's name may belong to a successor with the newest backup, so only its key excludes it.
+	indexes := slices.DeleteFunc(listValidators(offered), func(index quorum.ValidatorIndex) bool {
+		ownIndex := findIdentityKey(s.config.Network, offered.Validators[index].IdentityKey)
+		return ownIndex >= 0 && s.config.Restore != nil && slices.Contains(s.config.Restore.AbsentPeers, quorum.ValidatorIndex(ownIndex))
+	})
 	for _, claim := range s.surveyValidators(offered, addresses, indexes) {
 		if claim.runsEpoch(offered) {
 			return true

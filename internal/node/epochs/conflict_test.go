@@ -177,12 +177,13 @@ func TestRestoredValidatorAdoptsTheNewerBackupOfAnAddedOrMovedValidator(t *testi
 		absentPeers []quorum.ValidatorIndex
 		isAdopted   bool
 	}{
-		"added and restored":         {added, setRestored, nil, true},
-		"moved and restored":         {moved, setRestored, nil, true},
-		"current in the later epoch": {added, func(*Config) {}, nil, true},
-		"kept its disk":              {added, setNotCurrent, nil, false},
-		"has blocks after a restore": {added, setRestoredEarlier, nil, false},
-		"named as absent":            {moved, setRestored, []quorum.ValidatorIndex{moved}, false},
+		"added and restored":            {added, setRestored, nil, true},
+		"moved and restored":            {moved, setRestored, nil, true},
+		"current in the later epoch":    {added, func(*Config) {}, nil, true},
+		"kept its disk":                 {added, setNotCurrent, nil, false},
+		"has blocks after a restore":    {added, setRestoredEarlier, nil, false},
+		"has the name of an absent one": {added, setRestored, []quorum.ValidatorIndex{moved}, true},
+		"named as absent":               {moved, setRestored, []quorum.ValidatorIndex{moved}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -192,6 +193,7 @@ func TestRestoredValidatorAdoptsTheNewerBackupOfAnAddedOrMovedValidator(t *testi
 			startPublicService(t, newService(t, first.Network, ends, next.Keys[test.holder], test.holder, addresses, test.editHolder))
 			restored := newService(t, first.Network, nil, first.Keys[0], 0, reserveAddresses(t, 4), setRestored, func(config *Config) {
 				config.Restore.AbsentPeers = test.absentPeers
+				config.Locator.Genesis.Names = []string{"a", "b", "c", protocol.FormatValidatorName(added)}
 			})
 			_, err := restored.servePublic(protocol.MustEncodeRLP(&publicRequest{Ends: ends}))
 			require.Equal(t, test.isAdopted, err == nil, err)

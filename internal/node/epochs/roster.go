@@ -61,7 +61,6 @@ func (l Locator) GetNextRoster(network *protocol.Network, change *protocol.Netwo
 }
 
 // FindLaterIndexes returns the validators of later that have the identity key or the name of one of indexes in network.
-// later need not be in network.Epochs yet.
 func (l Locator) FindLaterIndexes(network *protocol.Network, indexes []quorum.ValidatorIndex, later *protocol.Network) (laterIndexes []quorum.ValidatorIndex) {
 	names := l.GetRoster(network).Names
 	for laterIndex, validator := range later.GetParentPayload().Change.Validators {

@@ -43,6 +43,8 @@ type Record struct {
 	Peers []quorum.ValidatorIndex
 	// Time is that of the command.
 	Time protocol.Timestamp `rlp:"optional"`
+	// IsFromEarlierEpoch is set if the command named the validators of an earlier epoch, whose successors may take part in the restore.
+	IsFromEarlierEpoch bool `rlp:"optional"`
 }
 
 // LocateFile returns the file of the Record in dataDirectory.
@@ -54,6 +56,8 @@ func LocateFile(filesystem vfs.FS, dataDirectory string) statefile.File[Record] 
 type lastPayload struct {
 	Height protocol.Height
 	Hash   common.Hash
+	// IsRestored states that the sender was restored in this epoch, and has no new block yet.
+	IsRestored bool `rlp:"optional"`
 }
 
 // Config holds the dependencies of a Service.
@@ -85,7 +89,7 @@ func Open(config Config) (*Service, error) {
 		ID: p2p.ChannelLastPayload, MaxReplyBytes: maxReplyBytes,
 		Serve: func(quorum.ValidatorIndex, []byte) ([]byte, error) {
 			last := config.Payloads.Last().Load()
-			return protocol.MustEncodeRLP(&lastPayload{last.Height, last.Hash}), nil
+			return protocol.MustEncodeRLP(&lastPayload{last.Height, last.Hash, s.awaitsFirstBlock()}), nil
 		},
 	})
 	record, err := config.File.Read()
@@ -96,7 +100,7 @@ func Open(config Config) (*Service, error) {
 	if err == nil && record.Epoch < config.Network.Epoch() && config.Network.GetParentPayload().Timestamp < record.Time {
 		// Another validator's newer backup has led this node into the epoch.
 		record.Peers = config.Locator.FindLaterIndexes(config.Network.Epochs.List()[record.Epoch], record.Peers, config.Network)
-		record.Epoch = config.Network.Epoch()
+		record.Epoch, record.IsFromEarlierEpoch = config.Network.Epoch(), true
 		if err := config.File.Write(record); err != nil {
 			return nil, err
 		}
@@ -125,14 +129,14 @@ func (s *Service) Run(ctx context.Context) error {
 			if !isKnown {
 				continue
 			}
-			isInChain, err := s.isInChain(last)
-			if err == nil && isInChain {
+			mayReturn, err := s.mayReturn(last)
+			if err == nil && mayReturn {
 				err = s.releasePeer(peer)
 			}
 			if err != nil {
 				return err
 			}
-			if !isInChain {
+			if !mayReturn {
 				warnings.Do(func() { s.reportPeer(peer, last) })
 			}
 		}
@@ -145,6 +149,18 @@ func (s *Service) fetchLastPayload(ctx context.Context, peer quorum.ValidatorInd
 	defer cancel()
 	reply, err := s.service.Request(ctx, peer, nil)
 	return last, err == nil && rlp.DecodeBytes(reply, &last) == nil
+}
+
+func (s *Service) awaitsFirstBlock() bool {
+	return s.record != nil && s.config.Payloads.Last().Load().Timestamp < s.record.Time
+}
+
+// mayReturn reports whether the sender of last holds no discarded block. The later blocks of a restored successor are those of the newest backup.
+func (s *Service) mayReturn(last lastPayload) (bool, error) {
+	if s.record.IsFromEarlierEpoch && last.IsRestored && s.awaitsFirstBlock() {
+		return true, nil
+	}
+	return s.isInChain(last)
 }
 
 // isInChain is false for a payload that this node has pruned or not finalized yet.
@@ -163,7 +179,9 @@ func (s *Service) releasePeer(peer quorum.ValidatorIndex) error {
 	s.peers = slices.DeleteFunc(s.peers, func(other quorum.ValidatorIndex) bool { return other == peer })
 	s.config.Mesh.ReleasePeer(peer)
 	s.config.Logger.Info("an absent validator has returned", "validator", s.config.Names[peer])
-	return s.config.File.Write(Record{Epoch: s.config.Network.Epoch(), Peers: s.peers, Time: s.record.Time})
+	record := *s.record
+	record.Peers = s.peers
+	return s.config.File.Write(record)
 }
 
 func (s *Service) reportPeer(peer quorum.ValidatorIndex, last lastPayload) {

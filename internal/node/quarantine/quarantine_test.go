@@ -1,6 +1,7 @@
 package quarantine
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pinchain/pinchain/internal/node/epochs"
 	"github.com/pinchain/pinchain/internal/node/p2p/p2ptest"
+	"github.com/pinchain/pinchain/internal/node/payloadlog"
 	"github.com/pinchain/pinchain/internal/protocol"
 	"github.com/pinchain/pinchain/internal/protocol/protocoltest"
 	"github.com/pinchain/pinchain/internal/protocol/quorum"
@@ -22,7 +24,7 @@ func TestRecordAppliesInEachEpochThatBeganBeforeTheRestore(t *testing.T) {
 	locator := epochs.Locator{Genesis: epochs.Roster{Names: []string{"a", "b", "c", "d"}}}
 	changeTime := second.Network.GetParentPayload().Timestamp
 	for restoreTime, expected := range map[protocol.Timestamp]*Record{
-		changeTime + 1: {Epoch: 1, Peers: []quorum.ValidatorIndex{1, 2}, Time: changeTime + 1},
+		changeTime + 1: {Epoch: 1, Peers: []quorum.ValidatorIndex{1, 2}, Time: changeTime + 1, IsFromEarlierEpoch: true},
 		changeTime:     nil,
 	} {
 		file := LocateFile(vfs.NewMem(), "/")
@@ -33,5 +35,27 @@ func TestRecordAppliesInEachEpochThatBeganBeforeTheRestore(t *testing.T) {
 			require.Equal(t, expected, s.GetRecord())
 			require.Equal(t, expected != nil, len(s.peers) == 2)
 		}
+	}
+}
+
+// The peer has block 9, which this node lacks. Its own last payload is the genesis, at the network's timestamp.
+func TestOnlyARestoredSuccessorReturnsWithLaterBlocks(t *testing.T) {
+	network := protocoltest.NewFixture(t, 4).Network
+	payloads, err := payloadlog.Open(vfs.NewMem(), "payloads", "", network, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer payloads.Close()
+	for name, test := range map[string]struct {
+		record                 Record
+		isRestored, isReleased bool
+	}{
+		"restored successor":         {Record{Time: network.Timestamp + 1, IsFromEarlierEpoch: true}, true, true},
+		"it has kept its disk":       {Record{Time: network.Timestamp + 1, IsFromEarlierEpoch: true}, false, false},
+		"it was named in this epoch": {Record{Time: network.Timestamp + 1}, true, false},
+		"this node has a new block":  {Record{Time: network.Timestamp, IsFromEarlierEpoch: true}, true, false},
+	} {
+		s := &Service{config: Config{Network: network, Payloads: payloads}, record: &test.record}
+		isReleased, err := s.mayReturn(lastPayload{Height: 9, IsRestored: test.isRestored})
+		require.NoError(t, err)
+		require.Equal(t, test.isReleased, isReleased, name)
 	}
 }

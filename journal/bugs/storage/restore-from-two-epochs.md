@@ -9,8 +9,11 @@
 **Fix.** The record moves into each epoch that began before the command. The absent validators move with it by their keys or names, so they also stay in quarantine.
 A first version used only the keys. Another model tester then showed that an absent validator whose key the change had replaced still imposed its discarded blocks.
 
+**A regression.** Matching by name also excluded a successor with the name of a destroyed machine, and that tester lost a receipt of the successor's backup. So only a key excludes a validator from the question whether an offered epoch runs.
+Before its first new block, a node also releases a validator from such a quarantine if that one says that it was restored too. `TestOnlyARestoredSuccessorReturnsWithLaterBlocks` has the cases.
+
 **Elsewhere.** Only the first end of an offer was checked. If the node already had that one, it adopted the others unchecked. Each new end is now checked.
 
 **Cost.** One small file write when such an epoch starts.
 
-**Tests.** `TestRecordAppliesInEachEpochThatBeganBeforeTheRestore` and `TestKnownEndDoesNotVouchForTheLaterEndsOfAnOffer` failed without the fix. Both testers' scripts pass.
+**Tests.** `TestRecordAppliesInEachEpochThatBeganBeforeTheRestore` and `TestKnownEndDoesNotVouchForTheLaterEndsOfAnOffer` failed without the fix. The testers' scripts pass.
