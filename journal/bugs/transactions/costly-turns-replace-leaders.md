@@ -14,7 +14,7 @@
 | Ignoring all work that repays a lead | A liar would need the omitted tip on a fifth of the work, instead of two fifths. |
 | A counter that falls to minus the lead | It would also excuse lower tips in the tip list. |
 
-**Still open.** A third tester saw it again at half of the default rates, with chains of random work and tips. One cause was in the fix: a counter that ran more slowly also earned less excuse (`TestSlowerOrderCounterKeepsTheWholeExcuseOfAHighTip`).
+**Still open.** A third tester saw it again, at the default rates and at half of them, with chains of random work and tips. One cause was in the fix: a counter that ran more slowly also earned less excuse (`TestSlowerOrderCounterKeepsTheWholeExcuseOfAHighTip`).
 The other is a leader that misjudges where execution cuts its previous payload. It then skips a late transaction, or starts with the wrong list, and one such block can be worth 300 ms. That replaces a leader in 4 of 200 simulations of 20 s.
 Adding the late entries to every proposal without a tip list raised 4 of 180 to 9, because more payloads were cut. `TestWrongEstimatesOfCostlyTransactionsReplaceNoHonestLeader` is an expected failure.
 
