@@ -50,8 +50,8 @@ These are the [times from the start of each validator](../../docs/testing/scenar
 | Answers, by snapshot | 2 min | 125 s | 552 s |
 | Answers, by replay | 10 min | 656 s | Not within the run: over 800 s |
 
-**The scenario has never passed.** In that run the index outgrew the page cache. The other five validators indexed only 17 external blocks a second instead of 30, and served 2,021 transactions a second with a pin delay of 42 s.
-The run predates the [limits on garbage and runs](../../docs/design/output-index.md#structure) and the cache for replayed queries, and has not been repeated. A node that takes a snapshot now also downloads the 30 GB of skipped blocks before it answers, which needs at least 4 minutes at 1 Gbit/s. [The bug's entry](../bugs/history/catch-up-with-little-memory.md) has the details.
+[Later runs](catch-up-runs.md) are faster. **The scenario had not passed before them.** In that run the index outgrew the page cache. The other five validators indexed only 17 external blocks a second instead of 30, and served 2,021 transactions a second with a pin delay of 42 s.
+The run predates the [limits on garbage and runs](../../docs/design/output-index.md#structure) and the cache for replayed queries. A node that takes a snapshot now also downloads the 30 GB of skipped blocks before it answers, which needs at least 4 minutes at 1 Gbit/s. [The bug's entry](../bugs/history/catch-up-with-little-memory.md) has the details.
 
 The disk use is that of release 0.1.0:
 

@@ -114,3 +114,21 @@ These runs are of the code of a547a49f with one later fix of the snapshots' pace
 | `failover.toml` | 48201 | 6 of 32 windows: `healthy`, with 527 ms against 450; `deadline-6`, `deadline-7` and the three `costly` ones, with 4,057 to 11,510 ms against 4,000. The generator was up to 2.9 s late in those five. |
 
 Each validator has about one core here, a quarter of what the rates assume, so the costly work of one window takes seconds. The simulator's case with slow cores shows the same. There was no time for two more seeds of `failover.toml`.
+
+## After the later repairs
+
+The code was that of 9a44d233, on VMs of 4 cores. No run has a baseline on the same cluster.
+
+**52 machines, seed 48301, passed.** The p50 / p99 was 176 / 343 ms at 3,000 tx/s, 225 / 395 ms at 9,000, and 261 / 436 ms at 12,000, where nothing failed. At 22,000 tx/s the network gave 13,861 receipts a second, which is 91% of its peak over 5 s. **One honest leader was replaced.** Recovery took 2.5 s.
+
+### Lying leaders with 16 validators on 16 machines
+
+Three networks ran at once. Every promise that they exercised held, and no transaction failed. `failover.toml` had the mission's three regions.
+
+| Scenario | Seed | Verdict | Highest p99 after costly leaders |
+|---|---|---|---|
+| `lying-leaders.toml` | 48321, 48322, 48323 | All passed | 2,459, 2,378 and 3,289 ms, against 4,000 |
+| `failover.toml` | 48311, 48313 | Both passed | 3,966 and 3,877 ms |
+| `failover.toml` | 48312 | **Failed** | **4,296 ms** in `deadline-6`, and **4,160 ms** in `deadline-7` |
+
+The failed run also had one lying leader too few in one fault, and a p99 of **9,728 ms** against 1,500 in `framing-steady`. Only the clients of region a were slow there, and four of its seven validators were dropping their transactions. We suspect that those clients waited for one liar after another, but did not trace it.
