@@ -18,3 +18,5 @@
 `failover` ran once. Every fault had its evidence, but 2 transactions failed at the kill at 65 s, and the only refusals of the run were those of syncing validators. The costly leader lost its first term for the expected cause in 3 of 3 runs.
 
 **Tests.** `TestLieOfLeadersMayPostponeLaterOnesButNoOtherFault`, `TestScenarioLieWaitsForTheEvidenceOfAnEarlierOne` and `TestResignationIsFoundAlthoughLaterTermsHaveEnded`.
+
+**Still sensitive to an overloaded host.** One CI run at a load average near 180 on 32 cores failed two tests. In the benchmark with separate roles, the validators were not ready within 45 s; they took 23 s at about 140. In `catchup`, the two validators with empty disks voted after 12.5 and 14.7 s, when their snapshots were already installed, so `early_voter_count` was 0. Two later runs had those votes after 1.9 to 2.4 s, and the snapshots after 9.8 s or more. The failed run's logs were not kept, so the cause of the late votes is unknown.
