@@ -41,6 +41,18 @@ func TestRetainedDurationFollowsChangesOfTheBlockInterval(t *testing.T) {
 	require.EqualValues(t, history.MinRetainedBlocks, config.BuildRetention(epochs).CountBlocks(epochBlockCount))
 }
 
+func TestRetainedDurationUsesTheBlockIntervalOfTheGenesis(t *testing.T) {
+	config, err := loadConfigText(t, `sync.retained_blocks = "24h"`)
+	require.NoError(t, err)
+	for milliseconds, expected := range map[uint64]uint64{50: 1_728_000, 1000: 86_400} {
+		fixture := protocoltest.NewFixture(t, 1, func(genesis *protocol.Genesis) {
+			genesis.InitialRulesVersion = protocol.CurrentRulesVersion
+			genesis.SetLimits(protocol.BlockLimits{BlockIntervalMilliseconds: milliseconds})
+		})
+		require.Equal(t, expected, config.BuildRetention(fixture.Network.Epochs).CountSteadyBlocks(), "block interval of %d ms", milliseconds)
+	}
+}
+
 func TestRetainedBlocksKeepTheirTypeInTheFile(t *testing.T) {
 	for value, expected := range map[string]string{"0": "0", "864_000": "864000", `" 24H "`: "'24h0m0s'"} {
 		config, err := loadConfigText(t, "sync.retained_blocks = "+value)

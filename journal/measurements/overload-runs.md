@@ -132,3 +132,8 @@ Three networks ran at once. Every promise that they exercised held, and no trans
 | `failover.toml` | 48312 | **Failed** | **4,296 ms** in `deadline-6`, and **4,160 ms** in `deadline-7` |
 
 The failed run also had one lying leader too few in one fault, and a p99 of **9,728 ms** against 1,500 in `framing-steady`. Only the clients of region a were slow there, and four of its seven validators were dropping their transactions. We suspect that those clients waited for one liar after another, but did not trace it.
+
+### A suspected regression on one machine
+
+One pair of runs on a busy host suggested that the repairs of the pool lowered the throughput in an overload. So b4969afc and 129f0366 ran alternately on an idle machine: 12 validators on 3 cores, with 6,000 transfers a second offered for 35 s.
+They executed 2,065, 2,397, 2,398 and 2,522 a second, against 2,376, 2,580, 2,296 and **1,726**. The host took the most CPU time in that last run. **129f0366 replaced one honest leader,** and b4969afc none. The medians differ by 3%, which is within the spread.

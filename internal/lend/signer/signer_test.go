@@ -235,6 +235,17 @@ func TestPaymentOfAStolenOrOrphanedDepositIsRefusedWithoutACharge(t *testing.T) 
 	require.Zero(t, f.service.publishedStatus.Load().dailyOutflow)
 }
 
+func TestPaymentIsRefusedBeforeTheTheftOfItsDepositIsSuperfinal(t *testing.T) {
+	f := newFixture(t)
+	payment := f.releaseDeposit(f.operator)
+	f.anchorHead()
+	theft := payment.Transaction.Copy()
+	theft.TxOut = theft.TxOut[:1]
+	f.MineBlocks(int(f.Network.External.PinLag)+1, theft)
+	f.chain.SetTip(f.Pin)
+	require.ErrorIs(t, f.requestSignature(payment), errDepositSpent)
+}
+
 // theftClaimingNode reports each payout as stolen.
 type theftClaimingNode struct{ Node }
 

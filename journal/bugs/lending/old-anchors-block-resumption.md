@@ -8,7 +8,7 @@
 
 **Fix.** A pending anchor at or below the last accepted height is not recent. Accepted anchors still count, because omitting them would shorten the 18 blocks of [the safety argument](../../decisions/resume-after-pruned-gap.md).
 
-**Also checked.** The originals of the anchors in the gap are pending, and so are never dropped. A certified checkpoint of the gap that was never mined still counts as recent, once, when someone publishes it (`TestLateAnchorOfAPrunedBlockDoesNotDelayTheResumption` is expected to fail). So does each repetition of a conflicting anchor above the last accepted height, which needs an earlier theft of a quorum's keys.
+**Also checked.** The originals of the anchors in the gap are pending, and so are never dropped. A certified checkpoint of the gap that was never mined counted as recent, once, when someone published it, until [a later fix](resumption-waits-without-end.md). So did each repetition of a conflicting anchor above the last accepted height, which needs an earlier theft of a quorum's keys.
 
 **Cost.** None.
 
